@@ -31,7 +31,7 @@ So a later winner has every reported step, and an earlier one reports nothing mo
 | What identifies it? | Its address and the run's id | We first gave each record a random id. After `--new-witness` at the same address, old disks would then call the new record foreign, and ask for another new one. Now they read it, and are refused. |
 | How does a start know that the run is live? | It is not, if one of the record's members is here. Otherwise the start watches the record for 12 s, which a live run renews every 5 s. | Watching at every start adds 12 s to each crash. Members alone refuse a job that comes back on other nodes. Inodes tell a copy from a move, but are what we want to be rid of. Safety does not rest on this. |
 | Does a shared run folder get a record? | Only if the user gives `--witness` | It has no disk that could be missing, and a record in it would be copied, restored and lost with it. Its marks and `place` files already do what the swap would. It would be one more file whose damage stops a run. |
-| Does a loser stop when a renewal fails? | No, at its next save | A replaced rank 0 would have to abort, and its abort could reach the run that has replaced it. |
+| Does a loser stop when a renewal fails? | No. Its next save ends the epoch, and the next join or look at the record stops it. | A replaced rank 0 that aborts can reach the run that has replaced it. |
 
 ## What comes before the swap
 
@@ -52,3 +52,13 @@ A recovery used to remove earlier probes at its beginning, so a second crash wou
 - At first the newest mark of any disk was compared with the record, whether or not it was intact. One changed digit in the name of a damaged mark then made the witness look put back, and one bad disk needed a person. An old test found that.
 - The pause between two attempts could outlast the patience. The peers then timed out first, and blamed rank 0 in place of the witness.
 - A missing folder first counted as a witness that is away. A run that was copied to a laptop would have waited for an hour before it named `--new-witness`.
+
+A model that had not written the rules then put them into the fault simulation. No history lost a step, but it found five flaws, all mended before the release:
+
+| Flaw | Mend |
+| --- | --- |
+| Without a witness, a copy of a present disk counted as the missing one. | Disks are counted by the first part of the saved checkpoint that they hold. |
+| A dead command's claim could land between a start's read and its swap, which ended the start. | A claim that fails ends only the epoch, and the next one reads anew. |
+| A claim that had never won made the next epoch a recovery, which then lost to a sleeper. | Only a claim that has won does. |
+| A replaced rank 0 that lost its swap aborted, and a restarted rank of the real run heard that. | It ends its epoch. |
+| A move that broke off left a record that spoke at the new address. After a move to a third one, old disks could go on from it. | An epoch follows the moves from the address in its files, and must satisfy the record that it finds there too. |

@@ -50,8 +50,12 @@ class MachineMemory {
     std::uint64_t epoch = 0;
     Step step = 0;
   };
-  /// The random numbers under which its last epochs have claimed the run, newest first. Unused ones are 0.
-  using Claims = std::array<std::uint64_t, 8>;
+  struct Claims {
+    /// The random numbers under which its last epochs have claimed the run, newest first. Unused ones are 0.
+    std::array<std::uint64_t, 8> numbers = {};
+    /// Its later epochs are then recoveries, which cannot take the run from another command.
+    bool has_won = false;
+  };
 
   virtual ~MachineMemory() = default;
   /// On several disks, once a save is complete and before any of them says so.
@@ -59,8 +63,6 @@ class MachineMemory {
   /// Unless RunOptions::may_recompute, this counts as saved whatever the disks say of that epoch or before.
   virtual Save last_noted() = 0;
   virtual void note_claims(const Claims& claims) = 0;
-  /// With none, this machine's next epoch is a start. Otherwise it is a recovery, which cannot take the run
-  /// from another command.
   virtual Claims claims() = 0;
 };
 

@@ -1,6 +1,4 @@
 // Only the checkpoint that the witness names, or a descendant of it, goes on unasked.
-#include <fmt/format.h>
-
 #include <thread>
 
 #include "checkpoint/toy_run.hpp"
@@ -295,7 +293,7 @@ TEST_F(Witnessed, OneThatWasPutBackVouchesForNoMissingDisk) {
   EXPECT_EQ(finish(2, 2, 100).result.first_step, 80U);
 }
 
-TEST_F(Witnessed, OneThatHasMovedSendsOldDisksToItsSuccessor) {
+TEST_F(Witnessed, OneThatHasMovedLeadsOldDisksToItsSuccessor) {
   finish(2, 2, 40);
   take_images(2, 10);
   const Path other = scratch.path() / "other";
@@ -304,10 +302,10 @@ TEST_F(Witnessed, OneThatHasMovedSendsOldDisksToItsSuccessor) {
   fs::create_directory(other);
   finish(2, 2, 100);
   use_folders_from(10);
-  witness.address.clear();
-  expect_refusal(2, HasSubstr(fmt::format("to {}; give that as --witness", other.string())));
-  witness.address = other.string();
-  expect_refusal(2, HasSubstr("gives up 60 steps"));
+  for (const Path& address : {Path(), home, other}) {
+    witness.address = address.string();
+    expect_refusal(2, HasSubstr("gives up 60 steps"));
+  }
 
   use_folders_from(0);
   witness.address = home.string();
@@ -319,18 +317,48 @@ TEST_F(Witnessed, OneThatHasMovedSendsOldDisksToItsSuccessor) {
   EXPECT_EQ(finish(1, 1, 140).result.first_step, 120U);
 }
 
+TEST_F(Witnessed, AMoveThatBrokeOffLeavesNoSecondWitness) {
+  finish(2, 2, 40);
+  take_images(2, 10);
+  const Path abandoned = scratch.path() / "abandoned";
+  const Path third = scratch.path() / "third";
+  for (const Path& each : {abandoned, third}) fs::create_directory(each);
+  around_swap = [](const WitnessRecord& wanted, const Swap& swap) {
+    if (!wanted.moved_to.empty()) throw Fault("killed");
+    return swap();
+  };
+  witness.address = abandoned.string();
+  EXPECT_EQ(run_all(2, 2, 100)[0].error, "killed");
+  around_swap = [](const WitnessRecord&, const Swap& swap) { return swap(); };
+  witness.address = third.string();
+  finish(2, 2, 100);
+  use_folders_from(10);
+  witness.address = abandoned.string();
+  expect_refusal(2, HasSubstr("gives up 60 steps"));
+}
+
+TEST_F(Witnessed, ALateClaimOfADeadCommandStopsNoStart) {
+  finish(2, 2, 40);
+  bool has_landed = false;
+  around_swap = [&](const WitnessRecord&, const Swap& swap) {
+    if (!std::exchange(has_landed, true)) let_another_command_claim();
+    return swap();
+  };
+  EXPECT_EQ(finish(2, 2, 60).result.first_step, 40U);
+}
+
 TEST_F(Witnessed, WithoutOneAStartThatLacksAnyDiskNeedsTheUsersWord) {
   witness.candidates = {folder(0)};
   EXPECT_THAT(finish(3, 3, 40).about_witness, HasSubstr("has no witness"));
   take_images(3, 10);
   finish(3, 3, 60);
   expect_refusal(2, HasSubstr("only 2 of the run's 3 disks"));
-  for (const unsigned old_or_empty : {12, 22}) {
-    folder_of = [=](Machine machine) { return machine == 2 ? old_or_empty : machine; };
+  take_images(1, 42);
+  for (const unsigned old_empty_or_twin : {12, 22, 42}) {
+    folder_of = [=](Machine machine) { return machine == 2 ? old_empty_or_twin : machine; };
     expect_refusal(3, HasSubstr("only 2 of the run's 3 disks"));
   }
   witness.accepts_missing_disks = true;
-  use_folders_from(0);
   folder_of = [](Machine machine) { return machine == 0 ? 0 : 30 + machine; };
   expect_refusal(1, HasSubstr("--accept-lost-steps"));
   use_folders_from(0);

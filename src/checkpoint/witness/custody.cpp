@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
-#include <utility>
+#include <set>
 
 namespace spikemux::checkpoint {
 namespace {
@@ -21,56 +20,69 @@ std::string normal_address(const std::string& address) {
 }  // namespace
 
 std::string Custody::inquire(const Inquiry& inquiry) {
-  present_ = former_ = {};
-  is_lost_ = false;
   key_ = inquiry.stored ? inquiry.stored->key : options_.id != 0 ? options_.id : key_;
-  {
-    Patience patience(communicator_, observer_);
-    if (std::string refusal = find_records(inquiry, patience); !refusal.empty()) return refusal;
-  }
+  find_records(inquiry);
   own_claims_ = inquiry.claims;
   for (Source* source : {&present_, &former_}) {
     if (!source->seen.speaks()) continue;
-    if (inquiry.claims.empty()) {
-      if (std::string refusal = refusal_by_live_run(*source, inquiry); !refusal.empty()) return refusal;
-      own_claims_.push_back(source->seen.record.value().claim);
+    const WitnessRecord& record = source->seen.record.value();
+    if (is_own(record)) continue;
+    if (!inquiry.is_start) {
+      return fmt::format(
+          "the run has gone on without these processes, in {}, and is saved up to step {} there",
+          record.place, record.saved.step);
     }
-    if (!is_own(source->seen.record.value())) return describe_takeover(source->seen.record.value());
+    if (std::string refusal = refusal_by_live_run(*source, inquiry); !refusal.empty()) return refusal;
+    own_claims_.push_back(record.claim);
   }
   return {};
 }
 
-std::string Custody::find_records(const Inquiry& inquiry, Patience& patience) {
-  const std::string stored = inquiry.stored.value_or(WitnessName()).address;
-  std::string address = normal_address(options_.witness.address);
-  const bool may_move = inquiry.accepts_new_witness || (!address.empty() && address != stored);
-  if (!stored.empty() && may_move) {
-    WitnessLine& line = line_to(stored);
-    former_ = {&line, inquiry.accepts_new_witness ? line.glance(patience) : line.read(patience)};
+void Custody::find_records(const Inquiry& inquiry) {
+  Patience patience(communicator_, observer_);
+  const std::string given = normal_address(options_.witness.address);
+  const auto glance = [&](WitnessLine& line) { return line.glance(patience); };
+  const auto read = [&](WitnessLine& line) {
+    const bool has_had_it = inquiry.stored && !inquiry.is_start && (given.empty() || given == line.address());
+    return line.read(patience, has_had_it && !inquiry.accepts_new_witness);
+  };
+
+  Source last;  // where the run has had its witness
+  if (inquiry.stored) {
+    last = inquiry.accepts_new_witness ? follow(inquiry.stored->address, glance)
+                                       : follow(inquiry.stored->address, read);
+  } else if (!given.empty()) {
+    last = follow(given, read);
   }
-  if (address.empty() && (!may_move || former_.seen.record)) address = stored;
-  if (address == stored) former_ = {};
   // A crash may have come before any file named the witness, or all disks may be older than it.
-  if (address.empty() && inquiry.has_several_disks && key_ != 0) {
+  const bool may_choose = given.empty() && (!inquiry.stored || inquiry.accepts_new_witness);
+  if (may_choose && inquiry.has_several_disks && key_ != 0) {
     for (const std::string& folder : candidates()) {
-      if (address.empty() && line_to(folder).glance(patience).version) address = folder;
+      if (!last.seen.speaks() && line_to(folder).glance(patience).version) last = follow(folder, glance);
     }
-  }
-  if (!address.empty()) {
-    WitnessLine& line = line_to(address);
-    const bool must_exist = address == stored && !inquiry.claims.empty() && !inquiry.accepts_new_witness;
-    present_ = {&line, line.read(patience, must_exist)};
   }
 
-  if (present_.seen.speaks() || former_.seen.speaks()) return {};
-  for (const Source* source : {&present_, &former_}) {
-    if (const auto& record = source->seen.record; record && record->moved_to != address) {
-      return fmt::format("the run has moved its witness from {} to {}; give that as --witness",
-                         source->line->address(), record->moved_to);
-    }
+  const bool is_expected =
+      inquiry.stored || last.seen.version || (last.line != nullptr && last.line->address() != given);
+  present_ = former_ = {};
+  if (given.empty()) {
+    if (last.seen.speaks()) present_ = last;
+  } else {
+    present_ = {&line_to(given), read(line_to(given))};
+    if (last.seen.speaks() && last.line != present_.line) former_ = last;
   }
-  is_lost_ = (!stored.empty() || present_.seen.version) && !inquiry.accepts_new_witness;
-  return {};
+  const bool is_lost = is_expected && records().empty() && !inquiry.accepts_new_witness;
+  lost_ = is_lost ? last.line->address() : "";
+}
+
+/// To where the record has moved.
+Custody::Source Custody::follow(std::string address, const std::function<Testimony(WitnessLine&)>& read) {
+  for (std::set<std::string> visited;;) {
+    WitnessLine& line = line_to(address);
+    const Source source{&line, read(line)};
+    if (!source.seen.record || source.seen.speaks() || !visited.insert(address).second) return source;
+    address = source.seen.record->moved_to;
+  }
 }
 
 /// A run needs all its members, so it cannot be live elsewhere if one of them is here.
@@ -91,7 +103,10 @@ std::string Custody::refusal_by_live_run(Source& source, const Inquiry& inquiry)
   return {};
 }
 
-void Custody::choose(const std::string& address) { present_ = {&line_to(address)}; }
+void Custody::choose(const std::string& address) {
+  Patience patience(communicator_, observer_);
+  present_ = {&line_to(address), line_to(address).read(patience)};
+}
 
 std::vector<WitnessRecord> Custody::records() const {
   std::vector<WitnessRecord> records;
@@ -110,47 +125,42 @@ std::vector<std::string> Custody::candidates() const {
   return folders;
 }
 
-std::string Custody::claim(WitnessRecord record, const Objection& objection) {
+bool Custody::claim(WitnessRecord record, const Judge& judge) {
   record.key = key_;
   own_claims_.push_back(record.claim);
-  for (const WitnessRecord& each : records()) {
-    if (std::string refusal = objection(each.saved); !refusal.empty()) return refusal;
-  }
-  if (former_.seen.speaks()) record.saved = former_.seen.record.value().saved;
-  std::string refusal = take(present_, record, objection);
-  if (!refusal.empty() || !former_.seen.speaks()) return refusal;
+  if (!former_.seen.speaks()) return take(present_, record, judge);
 
-  // The new record is there before the old one points to it. The old one may have named a further save since.
+  // The new record is there before the old one points to it. The old one may name a further save until then.
+  record.saved = former_.seen.record.value().saved;
+  if (!take(present_, record, judge)) return false;
   record.moved_to = present_.line->address();
-  refusal = take(former_, record, objection);
+  if (!take(former_, record, judge)) return false;
   record.moved_to.clear();
-  return refusal.empty() ? take(present_, record, objection) : refusal;
+  return take(present_, record, judge);
 }
 
 /// A swap fails if a renewal or a late save has come between, so each attempt judges the record anew.
-std::string Custody::take(Source& source, WitnessRecord& record, const Objection& objection) {
+bool Custody::take(Source& source, WitnessRecord& record, const Judge& judge) {
   for (Patience patience(communicator_, observer_);;) {
     if (source.seen.speaks()) {
       const WitnessRecord& found = source.seen.record.value();
-      if (!is_own(found)) return describe_takeover(found);
-      if (std::string refusal = objection(found.saved); !refusal.empty()) return refusal;
-      if (std::tie(found.saved.epoch, found.saved.step) >= std::tie(record.saved.epoch, record.saved.step))
-        record.saved = found.saved;
+      if (!is_own(found) || !judge(found.saved)) return false;
+      if (found.saved.order() >= record.saved.order()) record.saved = found.saved;
     }
-    if (source.line->claim(patience, source.seen, record)) return {};
-    const Testimony before =
-        std::exchange(source.seen, source.line->read(patience, source.seen.version.has_value()));
-    // Nothing tells who has written a record that is damaged, and one that has moved is another's.
-    const auto& found = source.seen.record;
-    if (source.seen.version == before.version || (found && is_own(*found))) continue;
-    return found ? describe_takeover(*found)
-                 : "the run's record in " + source.line->address() + " is damaged";
+    if (std::optional<std::string> version = source.line->claim(patience, source.seen.version, record)) {
+      source.seen = {std::move(version), record};
+      return true;
+    }
+    const std::optional<std::string> before = source.seen.version;
+    source.seen = source.line->read(patience, before.has_value());
+    // Nothing tells who has written a record that is damaged.
+    if (source.seen.version != before && !(source.seen.record && is_own(*source.seen.record))) return false;
   }
 }
 
-void Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended) {
+bool Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended) {
   Patience patience(communicator_, observer_);
-  present_.line->name_save(patience, epoch, step, history, has_ended);
+  return present_.line->name_save(patience, epoch, step, history, has_ended);
 }
 
 bool Custody::is_own(const WitnessRecord& record) const {

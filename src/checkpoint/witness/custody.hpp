@@ -14,12 +14,13 @@ class Custody {
     std::optional<WitnessName> stored;
     bool has_several_disks = false;  ///< Now, or in its newest mark.
     bool accepts_new_witness = false;
-    std::vector<std::uint64_t> claims;  ///< That its processes remember. With none, it is a start.
+    bool is_start = true;
+    std::vector<std::uint64_t> claims;  ///< That its processes remember.
     std::vector<Digest> members;
   };
 
-  /// Why an epoch may not go on from a checkpoint, or nothing.
-  using Objection = std::function<std::string(const NamedSave&)>;
+  /// Whether the epoch's checkpoint may follow that save.
+  using Judge = std::function<bool(const NamedSave&)>;
 
   Custody(Communicator& communicator, const RunOptions& options, RunObserver& observer)
       : communicator_(communicator), options_(options), observer_(observer) {}
@@ -32,15 +33,17 @@ class Custody {
   /// Its address is empty if there is none.
   WitnessName name() const { return {present_.line != nullptr ? present_.line->address() : "", key_}; }
   bool has_record() const { return present_.seen.speaks(); }
-  bool is_lost() const { return is_lost_; }
+  /// The address of a witness that should have a record, and has none. Otherwise empty.
+  const std::string& lost() const { return lost_; }
   /// The present witness's, and that of the one from which the run is moving, as far as they speak.
   std::vector<WitnessRecord> records() const;
   /// As absolute paths.
   std::vector<std::string> candidates() const;
 
-  /// Swaps `record` in, with the furthest save that any record names. Returns as inquire() does.
-  std::string claim(WitnessRecord record, const Objection& objection);
-  void name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
+  /// Swaps `record` in, with the furthest save that any record names. False if the epoch must inquire again.
+  bool claim(WitnessRecord record, const Judge& judge);
+  /// False if the claim is lost.
+  bool name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
 
  private:
   struct Source {
@@ -49,9 +52,10 @@ class Custody {
   };
 
   WitnessLine& line_to(const std::string& address);
-  std::string find_records(const Inquiry& inquiry, Patience& patience);
+  void find_records(const Inquiry& inquiry);
+  Source follow(std::string address, const std::function<Testimony(WitnessLine&)>& read);
   std::string refusal_by_live_run(Source& source, const Inquiry& inquiry);
-  std::string take(Source& source, WitnessRecord& record, const Objection& objection);
+  bool take(Source& source, WitnessRecord& record, const Judge& judge);
   bool is_own(const WitnessRecord& record) const;
 
   Communicator& communicator_;
@@ -61,7 +65,7 @@ class Custody {
   std::map<std::pair<std::string, std::uint64_t>, WitnessLine> lines_;
   Source present_;
   Source former_;
-  bool is_lost_ = false;
+  std::string lost_;
   std::vector<std::uint64_t> own_claims_;
 };
 

@@ -83,25 +83,29 @@ Testimony WitnessLine::glance(Patience& patience) {
   return attempt(patience, body, longest_glance) ? *seen : Testimony();
 }
 
-bool WitnessLine::claim(Patience& patience, const Testimony& seen, const WitnessRecord& record) {
-  return attempt(patience, [this, from = seen.version, record] {
-    const std::optional<std::string> version = witness_->swap(from, record.to_bytes());
-    if (!version) throw WitnessAway(fmt::format("the record in {} keeps changing", name_.address));
-    version_ = *version;
-    is_in_doubt_ = false;
+std::optional<std::string> WitnessLine::claim(Patience& patience, const std::optional<std::string>& from,
+                                              const WitnessRecord& record) {
+  const auto version = std::make_shared<std::string>();
+  const auto body = [=, this] {
+    swap(from, record);
+    *version = version_;
     if (record.moved_to.empty()) held_ = record;
-  });
+  };
+  return attempt(patience, body) ? std::optional(*version) : std::nullopt;
 }
 
-void WitnessLine::name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history,
+bool WitnessLine::name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history,
                             bool has_ended) {
+  const auto is_named = std::make_shared<bool>();
   const auto body = [=, this] {
-    WitnessRecord& held = held_.value();
-    held.saved = {epoch, step, history.value_or(held.saved.history)};
-    held.has_ended = has_ended;
+    if (!held_) return;
+    held_->saved = {epoch, step, history.value_or(held_->saved.history)};
+    held_->has_ended = has_ended;
     write_held();
+    *is_named = held_.has_value();
   };
   while (!attempt(patience, body)) continue;
+  return *is_named;
 }
 
 /// False if the witness is away.
@@ -134,7 +138,7 @@ bool WitnessLine::attempt(Patience& patience, std::function<void()> body, Durati
 }
 
 void WitnessLine::serve() {
-  for (bool renews = true;;) {
+  for (;;) {
     const bool is_woken = wake_->wait(renewal_period);
     std::shared_ptr<Job> job;
     {
@@ -145,16 +149,12 @@ void WitnessLine::serve() {
     std::exception_ptr error;
     try {
       if (job) {
-        renews = true;
         job->body();
-      } else if (!is_woken && renews && held_ && !held_->has_ended) {
+      } else if (!is_woken && held_ && !held_->has_ended) {
         write_held();
       }
-    } catch (const WitnessAway&) {
+    } catch (...) {  // If a renewal fails, the next save meets that again.
       error = std::current_exception();
-    } catch (...) {  // The next save meets it again, and ends the run.
-      error = std::current_exception();
-      renews = false;
     }
     if (!job) continue;
     {
@@ -176,16 +176,19 @@ Testimony WitnessLine::read_now(bool must_exist) {
 /// It never asks whether an earlier swap has taken effect, but swaps again from whatever this claim has left.
 /// That also shuts out a swap that is still on its way.
 void WitnessLine::write_held() {
-  const WitnessRecord& held = held_.value();
   if (is_in_doubt_) {
     const Testimony seen = read_now(true);
     if (seen.version != version_ && !seen.record)
       throw WitnessAway(fmt::format("the run's record in {} is damaged", name_.address));
-    if (seen.record && seen.record->claim != held.claim) throw Fault(describe_takeover(*seen.record));
+    if (seen.record && seen.record->claim != held_.value().claim) return held_.reset();
     version_ = seen.version.value();
   }
+  swap(version_, held_.value());
+}
+
+void WitnessLine::swap(const std::optional<std::string>& from, const WitnessRecord& record) {
   is_in_doubt_ = true;
-  const std::optional<std::string> version = witness_->swap(version_, held.to_bytes());
+  const std::optional<std::string> version = witness_->swap(from, record.to_bytes());
   if (!version) throw WitnessAway(fmt::format("the record in {} keeps changing", name_.address));
   version_ = *version;
   is_in_doubt_ = false;

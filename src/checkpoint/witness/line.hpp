@@ -61,12 +61,13 @@ class WitnessLine {
   Testimony read(Patience& patience, bool must_exist = false);
   /// Empty if the first attempt fails, or takes some seconds.
   Testimony glance(Patience& patience);
-  /// One attempt. After a success, the record is renewed until it ends, or until the next read. After a
-  /// failure, its outcome must be read.
-  bool claim(Patience& patience, const Testimony& seen, const WitnessRecord& record);
-  /// After a claim. Without a `history`, the step is the one that is named already. Throws Fault if the claim
-  /// is lost.
-  void name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
+  /// One attempt, which gives the new version or else must be read back. After a success, the record is
+  /// renewed until it ends, or until the next read.
+  std::optional<std::string> claim(Patience& patience, const std::optional<std::string>& from,
+                                   const WitnessRecord& record);
+  /// After a claim. Without a `history`, the step is the one that is named already. False if the claim is
+  /// lost.
+  bool name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
 
  private:
   struct Job {
@@ -79,13 +80,14 @@ class WitnessLine {
   void serve();
   Testimony read_now(bool must_exist);
   void write_held();
+  void swap(const std::optional<std::string>& from, const WitnessRecord& record);
 
   Scheduler& scheduler_;
   WitnessName name_;
 
   // The task's own.
   std::unique_ptr<Witness> witness_;
-  std::optional<WitnessRecord> held_;
+  std::optional<WitnessRecord> held_;  // Empty once the claim is lost.
   std::string version_;
   bool is_in_doubt_ = false;  // of the version
 

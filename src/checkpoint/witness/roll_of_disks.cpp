@@ -1,6 +1,7 @@
 #include "checkpoint/witness/roll_of_disks.hpp"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "checkpoint/epoch/collectives.hpp"
@@ -88,6 +89,20 @@ bool has_come_so_far(const Context& context, const Mark& own, const Mark& newest
   return has_epoch && std::max(own.saved, ids.empty() ? 0 : ids.front().step) >= newest.saved;
 }
 
+/// The first rank whose part of the saved checkpoint lies here, which tells a copy of a disk from another
+/// disk.
+std::optional<Rank> place_of_site(const Context& context, const Mark& newest) {
+  for (const CheckpointId& id : checkpoints_of(context)) {
+    if (id.step != newest.saved || id.epoch > newest.epoch) continue;
+    std::vector<Rank> ranks;
+    for (const auto& name : parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(id)))) {
+      if (!name.copy) ranks.push_back(name.part);
+    }
+    return ranks.empty() ? std::nullopt : std::optional(std::ranges::min(ranks));
+  }
+  return {};
+}
+
 }  // namespace
 
 RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
@@ -110,11 +125,14 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
   // A damaged mark, or an early release's, does not count its disks.
   const Machine disks = all.disks != 0 ? all.disks : context.sites.count();
   if (all.epoch == 0 || disks == 1) return roll;
-  const bool counts =
-      context.leads() && (remembered >= all.epoch || has_come_so_far(context, file.mark, roll.newest));
+  std::vector<std::uint64_t> places;
+  if (context.leads() && (remembered >= all.epoch || has_come_so_far(context, file.mark, roll.newest))) {
+    const std::optional<Rank> place = place_of_site(context, roll.newest);
+    places.push_back(place ? *place : ~std::uint64_t{context.site()});
+  }
+  places = concatenate_all(communicator, places);
   roll.wanted = disks;
-  roll.present =
-      static_cast<Machine>(all_reduce(communicator, Channel::main, {counts ? 1U : 0U}, Reduction::sum)[0]);
+  roll.present = static_cast<Machine>(std::set(places.begin(), places.end()).size());
   return roll;
 }
 

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
-#include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
@@ -64,12 +62,16 @@ void RunWitness::consult(Context& context, Epoch remembered) {
     remembered = std::max(remembered, own.memory->last_noted().epoch);
   roll_ = call_roll_of_disks(context, remembered);
   members_ = members_of(context);
-  const std::vector<std::uint64_t> claims = gather_claims();
-  is_start_ = claims.empty();
+  const Claims own_claims = this->own_claims();
+  std::vector<std::uint64_t> claims =
+      union_of_all(communicator_, {own_claims.numbers.begin(), own_claims.numbers.end()});
+  std::erase(claims, 0);
   const auto word = [&](bool is_given) { return is_given && !has_recovered_ ? 1U : 0U; };
-  const std::vector<std::uint64_t> words =
-      all_reduce(communicator_, Channel::main,
-                 {word(own.accepts_missing_disks), word(own.accepts_new_witness)}, Reduction::max);
+  const std::vector<std::uint64_t> words = all_reduce(
+      communicator_, Channel::main,
+      {word(own.accepts_missing_disks), word(own.accepts_new_witness), own_claims.has_won ? 1U : 0U},
+      Reduction::max);
+  is_start_ = words[2] == 0;
   accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
 
   std::string refusal;
@@ -77,15 +79,14 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   std::uint64_t vouches = 0;
   Epoch newest = 0;
   if (context.rank() == 0) {
-    refusal = custody_.inquire(
-        {roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0, claims, members_});
-    if (custody_.is_lost()) refusal = describe_lost_witness();
+    refusal = custody_.inquire({roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0,
+                                is_start_, claims, members_});
+    if (!custody_.lost().empty()) refusal = describe_lost_witness();
     for (const WitnessRecord& record : custody_.records()) {
       newest = std::max(newest, record.epoch);
-      if (std::tie(record.saved.epoch, record.saved.step) > std::tie(saved.epoch, saved.step))
-        saved = record.saved;
+      if (record.saved.order() > saved.order()) saved = record.saved;
       // One that is behind the disks has been put back itself.
-      vouches = std::tie(saved.epoch, saved.step) >= std::tie(roll_.newest.epoch, roll_.newest.saved) ? 1 : 0;
+      vouches = saved.order() >= NamedSave{roll_.newest.epoch, roll_.newest.saved}.order() ? 1 : 0;
     }
   }
   refuse_if(refusal);
@@ -174,23 +175,25 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
   refuse_if(refusal);
   // The swap may take effect after rank 0 has died. Its successor must know the claim for its own.
   claims = concatenate_all(communicator_, claims);
-  remember(claims);
+  remember(claims, !context.witness_name);
   if (context.witness_name) {
     communicator_.barrier(Channel::main);
+    bool has_won = false;
     if (context.rank() == 0) {
       // A new record begins with what the disks have reported.
       NamedSave saved;
       if (const Step first = std::min(step, roll_.newest.saved); custody_.records().empty() && first > 0)
         saved = {roll_.newest.epoch, first, digest_of_history(context, first, simulation.history(first))};
-      refusal = custody_.claim({.claim = claims.front(),
+      has_won = custody_.claim({.claim = claims.front(),
                                 .epoch = context.epoch,
                                 .members = members_,
                                 .place = place_of(context),
                                 .saved = saved},
-                               objection);
+                               [&](const NamedSave& named) { return objection(named).empty(); });
     }
-    if (const std::string reason = any_text_of_all(communicator_, refusal); !reason.empty())
-      throw Fault(reason);
+    if (!holds_anywhere(communicator_, Channel::main, has_won))
+      std::rethrow_exception(go_back(context, "the witness's record has changed"));
+    remember({}, true);
   }
   tell(context);
 }
@@ -198,32 +201,32 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
 void RunWitness::name_save(const Context& context, const Mark& mark, std::optional<Digest> history) {
   if (context.rank() != 0) return;
   if (history) history = digest_of_history(context, mark.saved, *history);
-  custody_.name_save(mark.epoch, mark.saved, history, mark.ended);
+  // This process may have been replaced, and its abort could reach its successor's peers. The next join
+  // decides.
+  if (!custody_.name_save(mark.epoch, mark.saved, history, mark.ended))
+    std::rethrow_exception(go_back(context, "another epoch has claimed the run"));
 }
 
-std::vector<std::uint64_t> RunWitness::gather_claims() const {
+Claims RunWitness::own_claims() const {
+  if (MachineMemory* const memory = options_.witness.memory)
+    return is_first_on_machine(communicator_) ? memory->claims() : Claims();
   const Communicator::Impl& process = communicator_.impl();
-  MachineMemory* const memory = options_.witness.memory;
-  Claims own{};
-  if (memory != nullptr && is_first_on_machine(communicator_)) own = memory->claims();
-  if (memory == nullptr && process.claimed_folder == options_.folder.native()) own = process.claims;
-  std::vector<std::uint64_t> claims(own.begin(), own.end());
-  std::erase(claims, 0);
-  return union_of_all(communicator_, claims);
+  return process.claimed_folder == options_.folder.native() ? process.claims : Claims();
 }
 
-void RunWitness::remember(std::span<const std::uint64_t> claims) {
-  Communicator::Impl& process = communicator_.impl();
-  MachineMemory* const memory = options_.witness.memory;
-  if (memory != nullptr && !is_first_on_machine(communicator_)) return;
-  if (std::exchange(process.claimed_folder, options_.folder) != options_.folder.native()) process.claims = {};
-  std::vector<std::uint64_t> all(claims.begin(), claims.end());
-  for (const std::uint64_t earlier : memory != nullptr ? memory->claims() : process.claims) {
+void RunWitness::remember(std::span<const std::uint64_t> numbers, bool has_won) {
+  Claims claims = own_claims();
+  std::vector<std::uint64_t> all(numbers.begin(), numbers.end());
+  for (const std::uint64_t earlier : claims.numbers) {
     if (std::ranges::count(all, earlier) == 0) all.push_back(earlier);
   }
-  all.resize(process.claims.size());
-  std::ranges::copy(all, process.claims.begin());
-  if (memory != nullptr) memory->note_claims(process.claims);
+  all.resize(claims.numbers.size());
+  std::ranges::copy(all, claims.numbers.begin());
+  claims.has_won |= has_won;
+  communicator_.impl().claimed_folder = options_.folder;
+  communicator_.impl().claims = claims;
+  if (options_.witness.memory != nullptr && is_first_on_machine(communicator_))
+    options_.witness.memory->note_claims(claims);
 }
 
 /// Collective.
@@ -235,7 +238,6 @@ void RunWitness::refuse_if(const std::string& own_reason) const {
 }
 
 std::string RunWitness::describe_lost_witness() const {
-  const std::string address = roll_.witness.value_or(custody_.name()).address;
   const std::string further = roll_.is_whole() || accepts_missing_disks_
                                   ? ""
                                   : "; if the run has not gone further on the disks that are missing, also "
@@ -244,7 +246,7 @@ std::string RunWitness::describe_lost_witness() const {
       "the run's witness {} has no intact record of it. Mount that again, or name its new place with "
       "--witness. If the record is lost for good, end the run's processes on all other machines, and add "
       "--new-witness{}",
-      address, further);
+      custody_.lost(), further);
 }
 
 std::string RunWitness::describe_missing_disks(const Context& context) const {

@@ -30,12 +30,13 @@ class RunWitness {
   void on_recovered() { has_recovered_ = true; }
 
   /// Once the checkpoint is durable, and before any mark. `history` is Simulation::history(), which only
-  /// rank 0 needs, and only if the step is a new one. A barrier must follow.
+  /// rank 0 needs, and only if the step is a new one. A barrier must follow. If the claim is lost, it ends
+  /// the epoch.
   void name_save(const Context& context, const Mark& mark, std::optional<Digest> history);
 
  private:
-  std::vector<std::uint64_t> gather_claims() const;
-  void remember(std::span<const std::uint64_t> claims);
+  MachineMemory::Claims own_claims() const;
+  void remember(std::span<const std::uint64_t> numbers, bool has_won);
   void find_a_place(Context& context);
   void refuse_if(const std::string& own_reason) const;
   std::string describe_lost_witness() const;

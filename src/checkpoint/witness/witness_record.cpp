@@ -1,7 +1,5 @@
 #include "checkpoint/witness/witness_record.hpp"
 
-#include <fmt/format.h>
-
 namespace spikemux::checkpoint {
 namespace {
 
@@ -45,11 +43,6 @@ std::optional<WitnessRecord> WitnessRecord::from_bytes(ByteView bytes, std::uint
   return record.key == key ? std::optional(record) : std::nullopt;
 } catch (const FormatError&) {
   return {};
-}
-
-std::string describe_takeover(const WitnessRecord& record) {
-  return fmt::format("the run has gone on without these processes, in {}, and is saved up to step {} there",
-                     record.place, record.saved.step);
 }
 
 }  // namespace spikemux::checkpoint

@@ -15,6 +15,8 @@ struct NamedSave {
   Epoch epoch = 0;
   Step step = 0;
   Digest history = 0;  ///< 0 up to the run's first step, which any history may follow.
+
+  std::pair<Epoch, Step> order() const { return {epoch, step}; }
 };
 
 struct WitnessRecord {
@@ -31,8 +33,5 @@ struct WitnessRecord {
   /// Empty if the bytes are damaged, or another run's. Throws InputError for a later format.
   static std::optional<WitnessRecord> from_bytes(ByteView bytes, std::uint64_t key);
 };
-
-/// For a process whose claim this record has replaced.
-std::string describe_takeover(const WitnessRecord& record);
 
 }  // namespace spikemux::checkpoint

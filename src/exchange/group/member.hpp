@@ -11,6 +11,7 @@
 #include "exchange/group/verdict_spreader.hpp"
 #include "exchange/group/watch.hpp"
 #include "exchange/save_guard.hpp"
+#include "spikemux/witness.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux::group {
@@ -165,7 +166,7 @@ class Communicator::Impl {
   std::uint64_t joins = 0;
   std::string joined_folder;  // that the last join has seen, if it was run()'s
   std::string claimed_folder;
-  std::array<std::uint64_t, 8> claims{};  // to that folder's run, in place of a MachineMemory
+  MachineMemory::Claims claims;  // to that folder's run, if the machine has no memory
   bool has_run = false;
   bool is_awaited_in_run = false;  // since the application's own join has met that of the others' run()
   SaveGuard save_guard;
