@@ -5,7 +5,7 @@
 
 namespace spikemux::simulation {
 
-/// Five in eight seeds are drawn freely, and the others follow the plots of plots.hpp.
+/// Half of the seeds are drawn freely, and the others follow the plots of plots.hpp.
 Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail);
 
 }  // namespace spikemux::simulation

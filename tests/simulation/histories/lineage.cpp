@@ -14,7 +14,7 @@ void Lineage::on_stage(const Process& process, Stage stage) {
 }
 
 Lineage::Course& Lineage::course_of(const Process& process) {
-  Course& course = courses_.try_emplace(process.epoch, &process.machines()).first->second;
+  Course& course = courses_.try_emplace(process.epoch, Course{&process.machines()}).first->second;
   if (course.machines != &process.machines())
     timeline_.fail(fmt::format("two sides: both work in epoch {:x}", process.epoch));
   return course;

@@ -7,6 +7,8 @@ namespace spikemux::simulation {
 
 /// A run and its image go on with different changes. The loser stores the later step, and is then resumed.
 void part_two_scripts(Timeline& timeline, Site& site);
+/// A run and its image take turns to move the witness, and often die between two of the swaps.
+void break_off_moves(Timeline& timeline, Site& site);
 /// Jobs follow each other on the same disks. Each falls asleep in a call, and wakes beside a later one.
 void wake_on_the_same_disks(Timeline& timeline, Site& site);
 /// A start needs the user's word exactly if it lacks a disk.

@@ -15,6 +15,17 @@ void pause(Site& site, const Job& job) {
   }
 }
 
+Boxes images_of(Site& site, const Boxes& boxes) {
+  Boxes images(boxes.size());
+  for (std::size_t place = 0; place < boxes.size(); ++place)
+    images[place] = &site.add_box(std::make_shared<Volume>(boxes[place]->volume->clone()));
+  return images;
+}
+
+void await_save(Site& site, const Job& job) {
+  site.await("a save", [&] { return job.leader().has_saved_since_start || job.has_ended(); });
+}
+
 }  // namespace
 
 void part_two_scripts(Timeline& timeline, Site& site) {
@@ -23,27 +34,46 @@ void part_two_scripts(Timeline& timeline, Site& site) {
   const auto launch = [&](const Boxes& boxes, Step intervals) {
     Plan& plan = site.draw_plan(boxes);
     plan.checkpoints.period = intervals * site.model().interval_steps;
-    const Job job{&plan, boxes, {.witness = addresses[0], .script = chance.bits() | 1}};
+    Job job{&plan, boxes, {.witness = addresses[0], .script = chance.bits() | 1}};
     site.launch(job);
     ++site.faults;
     return job;
   };
-  const auto await_save = [&](const Job& job) {
-    site.await("a save", [&] { return job.leader().has_saved_since_start || job.has_ended(); });
-  };
 
   const Job loser = launch(add_boxes(site, chance.between(1, 3)), chance.between(4, 9));
-  await_save(loser);
+  await_save(site, loser);
   pause(site, loser);
-  Boxes images;
-  for (const Box* box : loser.boxes)
-    images.push_back(&site.add_box(std::make_shared<Volume>(box->volume->clone())));
-  await_save(launch(images, chance.between(2, 4)));
+  const Boxes images = images_of(site, loser.boxes);
+  await_save(site, launch(images, chance.between(2, 4)));
   for (Box* box : images) site.switch_off(*box);
   site.wake_all();
   site.await("the loser's end", [&] { return loser.has_ended(); });
-  await_save(launch(loser.boxes, 1));
+  await_save(site, launch(loser.boxes, 1));
   site.finish_on_the_holders_disks(chance.bits() | 1);
+}
+
+void break_off_moves(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  site.witnesses().mishaps = chance.pick({0, 20});
+  const auto run_once = [&](const Boxes& boxes, const char* witness) {
+    const Job job{&site.draw_plan(boxes), boxes, {.witness = witness}};
+    site.launch(job);
+    await_save(site, job);
+    site.end_everything();
+    ++site.faults;
+  };
+  const Boxes boxes = add_boxes(site, chance.between(1, 3));
+  run_once(boxes, addresses[0]);
+  const std::array sides{boxes, images_of(site, boxes)};
+  for (unsigned jobs = chance.between(3, 6); jobs > 0; --jobs) {
+    const Boxes& side = sides[jobs % 2];
+    site.on_claim = [&](Process& /*process*/) {
+      if (chance.one_in(3)) std::ranges::for_each(side, [&](Box* box) { site.kill(*box); });
+    };
+    run_once(side, chance.pick(addresses));
+  }
+  site.on_claim = [](Process& /*process*/) {};
+  site.finish_on_the_holders_disks();
 }
 
 void wake_on_the_same_disks(Timeline& timeline, Site& site) {

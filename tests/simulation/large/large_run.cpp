@@ -31,8 +31,13 @@ class LargeRun::Process final : public Actor, HostWitness, RunObserver {
     const Placement placement = Placement::round_robin(model.neurons, group.size());
     Host host(model, group, {.placement = placement}, *this);
     const CheckpointPolicy policy{CheckpointPolicy::When::periodic, model.interval_steps};
-    spikemux::run(host, group, *disk, {"/run", placement, model.interval_steps, model.last_step, policy},
-                  *this);
+    RunOptions options{"/run", placement, model.interval_steps, model.last_step, policy};
+    options.witness.address = "simulated://witness";
+    options.witness.open = [this](const std::string& address, std::uint64_t key) {
+      return run_.witnesses_.open(
+          address, key, [] {}, [](ByteView) {});
+    };
+    spikemux::run(host, group, *disk, options, *this);
     group.leave();
     has_left = true;
   }

@@ -5,6 +5,7 @@
 #include "simulation/host.hpp"
 #include "simulation/large/metered_network.hpp"
 #include "simulation/volume.hpp"
+#include "simulation/witness_store.hpp"
 
 namespace spikemux::simulation {
 
@@ -77,6 +78,7 @@ class LargeRun {
   Model model_;
   StackPool stacks_;
   Timeline timeline_;
+  WitnessStore witnesses_{timeline_};
   MeteredNetwork network_;
   std::vector<std::shared_ptr<Volume>> volumes_;
   Actor director_;
