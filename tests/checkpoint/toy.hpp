@@ -38,7 +38,9 @@ class Toy final : public PortionedSimulation, Replayer {
   Digest connect() override { return mix(model_.seed + (max_step - model_.kicked_from)); }
 
   Step last_step() const override { return model_.early_end; }
-  Digest history(Step step) const override { return step >= model_.disturbed_from ? model_.disturbed_from : 0; }
+  Digest history(Step step) const override {
+    return step >= model_.disturbed_from ? model_.disturbed_from : 0;
+  }
   void reset() override {
     for (std::uint32_t i = 0; i < states_.size(); ++i) states_[i] = mix(model_.seed + source(i));
     totals_ = {0, 0};
