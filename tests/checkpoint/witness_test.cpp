@@ -249,7 +249,7 @@ TEST_F(Witnessed, ARecoveryKnowsAClaimWhoseAnswerNeverCame) {
   };
   int swaps = 0;
   around_swap = [&](const WitnessRecord&, const Swap& swap) {
-    const auto version = swap();
+    auto version = swap();
     if (++swaps > 2) return version;
     first->end_epoch();
     throw WitnessAway("no answer");

@@ -79,7 +79,7 @@ void Custody::find_records(const Inquiry& inquiry) {
 Custody::Source Custody::follow(std::string address, const std::function<Testimony(WitnessLine&)>& read) {
   for (std::set<std::string> visited;;) {
     WitnessLine& line = line_to(address);
-    const Source source{&line, read(line)};
+    Source source{&line, read(line)};
     if (!source.seen.record || source.seen.speaks() || !visited.insert(address).second) return source;
     address = source.seen.record->moved_to;
   }

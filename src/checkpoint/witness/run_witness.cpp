@@ -19,7 +19,7 @@ std::vector<std::uint64_t> union_of_all(Communicator& communicator, std::vector<
   const auto merge = [](std::vector<std::uint64_t>& total, const std::vector<std::uint64_t>& part) {
     total.insert(total.end(), part.begin(), part.end());
     std::ranges::sort(total);
-    total.erase(std::ranges::unique(total).begin(), total.end());
+    total.erase(std::unique(total.begin(), total.end()), total.end());
   };
   merge(own, {});
   return reduce_lists(communicator, Channel::main, own, merge);
