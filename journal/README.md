@@ -89,6 +89,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [stdp-kernel](stdp-kernel.md) | The learning kernel up to 0.6.0 took the synapses' chains of potentiations through vectors. | [learning-on-blocks](learning-on-blocks.md) |
 | [learning-on-blocks](learning-on-blocks.md) | A batch numbers its synapses across rows, so that short rows fill whole vectors. | |
 | [learning-rows-in-vectors](learning-rows-in-vectors.md) | With AVX-512, the records of long rows are read and written 16 at a time. | |
+| [learning-rules](learning-rules.md) | A rule declares its state and two handlers, and the engine, the replay and the reference call those. | |
 
 ## Model files and output
 

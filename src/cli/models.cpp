@@ -39,11 +39,12 @@ Json describe(const sim::StimulusModel& model) {
 }
 
 Json describe(const sim::SynapseModel& model) {
-  Json parameters = Json::object();
+  Json parameters = Json::object(), state = Json::array();
   sim::for_each_parameter(model, [&](std::string_view name, double value, sim::SynapseCondition) {
     parameters[std::string(name)] = value;
+    if (sim::role_of(model, name) == sim::SynapseRole::initial) state.push_back(name);
   });
-  return {{"parameters", parameters}};
+  return {{"parameters", parameters}, {"state", state}, {"learns", sim::learns({"", model})}};
 }
 
 }  // namespace

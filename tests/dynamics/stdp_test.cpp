@@ -22,9 +22,11 @@ constexpr Step last_step = 12000;
 constexpr Step interval_steps = 16;
 
 /// A parrot's tau_minus is 20 ms.
-Model target_model(const std::string& tau_minus = uniform(5, 40)) {
-  return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + tau_minus) +
-                  population("b", 30, "parrot_neuron") + synapse_type("plastic", "stdp_pl_synapse_hom") +
+Model target_model(const std::string& tau_minus = uniform(5, 40),
+                   const std::string& rule = "stdp_pl_synapse_hom") {
+  return model_of(population("a", 30, "iaf_psc_exp",
+                             "tau_minus_triplet = " + uniform(30, 200) + ", tau_minus = " + tau_minus) +
+                  population("b", 30, "parrot_neuron") + synapse_type("plastic", rule) +
                   all_to_all("b", "a", "1", "synapse_type = 'plastic'\ndelay = 1.0") +
                   all_to_all("a", "b", "1", "synapse_type = 'plastic'\ndelay = " + uniform(0.8, 8)));
 }
@@ -121,7 +123,8 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
       for (int n = step == last_step ? 1 : spikes_of(targets + s, step); n > 0; --n) {
         for (std::size_t i = 0; i < source.weights.size(); ++i) {
           source.weights[i] =
-              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], source.weights[i]);
+              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], {source.weights[i]})
+                  .weight;
         }
         advance_trace(type, model.step_ms, step, source.trace);
       }
@@ -170,8 +173,9 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
 class StdpParameters : public testing::TestWithParam<std::tuple<SynapseModel, Step, bool>> {};
 
 TEST_P(StdpParameters, GiveTheReferencesBits) {
-  const Model model = std::get<bool>(GetParam()) ? target_model("20.0") : target_model();
   const SynapseTypeSpec type = {"plastic", std::get<SynapseModel>(GetParam())};
+  const Model model =
+      target_model(std::get<bool>(GetParam()) ? "20.0" : uniform(5, 40), std::string(name_of(type.model)));
   const Step shared_delay = std::get<Step>(GetParam());
   const std::vector<Source> expected = learn_plainly(model, type, shared_delay);
   ASSERT_NE(expected[1].weights, make_sources(type, shared_delay)[1].weights);
@@ -208,6 +212,15 @@ INSTANTIATE_TEST_SUITE_P(
                         BoundedStdpSynapseHom{
                             {.lambda = 1e-3, .mu_plus = 0.3, .mu_minus = 2, .Wmax = 20, .tau_plus = 2}}),
         testing::Values(0), testing::Values(true)));
+
+INSTANTIATE_TEST_SUITE_P(
+    Declared, StdpParameters,
+    testing::Values(
+        std::tuple(VogelsSprekelerSynapse{.eta = 0.01, .alpha = 2, .Wmax = 25, .tau = 3}, 0, true),
+        std::tuple(StdpTripletSynapse{.Aplus_triplet = 1e-4, .Wmax = 25, .tau_plus = 4}, 0, false),
+        std::tuple(StdpTripletSynapse{.Aplus_triplet = 1e-4, .Kplus = 2, .Kplus_triplet = 1}, 23, true),
+        std::tuple(StdpNnSymmSynapse{{.lambda = 1e-3, .Wmax = 25, .tau_plus = 2}}, 0, true),
+        std::tuple(StdpNnRestrSynapse{{.mu_plus = 0, .Wmax = 25, .tau_plus = 1}}, 0, false)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
 double weight_after(const SynapseModel& parameters, double weight, SourceTrace trace,

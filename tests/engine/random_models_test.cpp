@@ -14,9 +14,55 @@
 namespace spikemux::sim::test {
 namespace {
 
+/// The first two have pair STDP, and differ in their wiring.
+enum class Family { by_target, by_source, declared_rules };
+
+constexpr const char* pair_stdp = R"(
+  [[synapse_type]]
+  name = "learning"
+  model = "stdp_pl_synapse_hom"
+  params = { lambda = 0.05, alpha = 0.3 }
+  [[synapse_type]]
+  name = "primed"
+  copy_of = "learning"
+  params = { Kplus = 1.0, tau_plus = 8.0 }
+  [[synapse_type]]
+  name = "bounded"
+  model = "stdp_synapse"
+  params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
+  [[synapse_type]]
+  name = "bounded_below"
+  model = "stdp_synapse_hom"
+  params = { lambda = 0.1, mu_minus = 0.0, Wmax = -30.0 }
+)";
+
+/// Under the same names.
+constexpr const char* declared_rules = R"(
+  [[synapse_type]]
+  name = "learning"
+  model = "stdp_triplet_synapse"
+  params = { Aplus = 0.01, Aminus = 0.1, Aplus_triplet = 0.05, Aminus_triplet = 0.02, tau_plus = 1.5, Wmax = 70.0 }
+  [[synapse_type]]
+  name = "primed"
+  model = "stdp_nn_pre_centered_synapse"
+  params = { lambda = 0.05, Kplus = 1.0, tau_plus = 8.0, mu_minus = 0.5 }
+  [[synapse_type]]
+  name = "bounded"
+  model = "stdp_nn_restr_synapse"
+  params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
+  [[synapse_type]]
+  name = "bounded_below"
+  model = "vogels_sprekeler_synapse"
+  params = { eta = 0.1, tau = 1.0, Wmax = -30.0 }
+)";
+
 class Generator {
  public:
-  Generator(std::uint64_t seed, bool by_source) : seed_(seed), by_source_(by_source), random_(seed) {}
+  Generator(std::uint64_t seed, Family family)
+      : seed_(seed),
+        by_source_(family == Family::by_source),
+        has_declared_rules_(family == Family::declared_rules),
+        random_(seed) {}
 
   int between(int low, int high) { return low + static_cast<int>(random_() % (high - low + 1)); }
 
@@ -51,7 +97,7 @@ class Generator {
 
   Model model() {
     shortest_ms_ = one_of({0.1, 0.4, 1.5, 1.7, 3.1, 6.7, 12.8});
-    only_static_ = between(0, 1) == 0;
+    only_static_ = between(0, 1) == 0 && !has_declared_rules_;
     has_alike_weights_ = only_static_ && between(0, 2) > 0;
     std::string text = R"(
       [[synapse_type]]
@@ -68,23 +114,8 @@ class Generator {
       name = "tiring"
       model = "tsodyks_synapse"
       params = { x = 0.8, y = 0.1, tau_rec = 30.0, tau_fac = 9.0 }
-      [[synapse_type]]
-      name = "learning"
-      model = "stdp_pl_synapse_hom"
-      params = { lambda = 0.05, alpha = 0.3 }
-      [[synapse_type]]
-      name = "primed"
-      copy_of = "learning"
-      params = { Kplus = 1.0, tau_plus = 8.0 }
-      [[synapse_type]]
-      name = "bounded"
-      model = "stdp_synapse"
-      params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
-      [[synapse_type]]
-      name = "bounded_below"
-      model = "stdp_synapse_hom"
-      params = { lambda = 0.1, mu_minus = 0.0, Wmax = -30.0 }
     )";
+    text += has_declared_rules_ ? declared_rules : pair_stdp;
     for (int left = between(1, 4); left > 0; --left) text += population();
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
@@ -369,6 +400,7 @@ class Generator {
 
   std::uint64_t seed_;
   bool by_source_;  // Then populations span tiles, and most layouts and projections allow drawing.
+  bool has_declared_rules_;
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
   int layouts_ = 0;
@@ -377,11 +409,12 @@ class Generator {
   std::vector<Group> groups_;
 };
 
-/// The parameter says whether the wiring is by source.
-class RandomModels : public testing::TestWithParam<bool> {};
+class RandomModels : public testing::TestWithParam<Family> {};
 
-INSTANTIATE_TEST_SUITE_P(, RandomModels, testing::Bool(),
-                         [](const auto& wiring) { return wiring.param ? "BySource" : "ByTarget"; });
+constexpr std::array family_names = {"ByTarget", "BySource", "DeclaredRules"};
+INSTANTIATE_TEST_SUITE_P(, RandomModels,
+                         testing::Values(Family::by_target, Family::by_source, Family::declared_rules),
+                         [](const auto& family) { return family_names[family.index]; });
 
 void for_random_seeds(const std::function<void(Generator&)>& property) {
   setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=64",

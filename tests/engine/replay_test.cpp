@@ -79,6 +79,32 @@ std::string learning_model(std::string_view weight) {
   return text;
 }
 
+/// The same with other rules under the three names. Some weights begin beyond their bound.
+Model with_declared_rules(std::string_view weight, const std::array<std::string_view, 3>& rules) {
+  std::string text = learning_model(weight);
+  std::size_t at = 0;
+  for (const std::string_view rule : rules) {
+    at = text.find("model = \"stdp", at);
+    text.replace(at, text.find('}', at) + 1 - at, rule);
+    at += rule.size();
+  }
+  for (at = 0; (at = text.find("t_ref", at + 80)) != std::string::npos;)
+    text.insert(at, "tau_minus_triplet = { distribution = 'uniform', min = 20.0, max = 200.0 }, ");
+  return model_from(text, 1500);
+}
+
+constexpr std::array<std::array<std::string_view, 3>, 3> mixed_rules = {
+    {{"model = 'stdp_triplet_synapse'\nparams = { tau_plus = 3.0, Kplus_triplet = 0.5, Aplus_triplet = 1e-4, "
+      "Aminus = 1e-3, Wmax = 2.5 }",
+      "model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.002, tau_plus = 2.0 }",
+      "model = 'vogels_sprekeler_synapse'\nparams = { tau = 2.0, alpha = 4.0, Wmax = 2.5 }"},
+     {"model = 'stdp_nn_symm_synapse'\nparams = { tau_plus = 3.0, mu_plus = 0.5, Wmax = 2.5 }",
+      "model = 'stdp_triplet_synapse'\nparams = { Kplus = 1.0, Aplus_triplet = 1e-4, Aminus = 2e-3 }",
+      "model = 'stdp_nn_restr_synapse'\nparams = { tau_plus = 2.0, Wmax = 2.5 }"},
+     {"model = 'stdp_nn_pre_centered_synapse'\nparams = { tau_plus = 3.0, Kplus = 0.5, Wmax = 2.5 }",
+      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }",
+      "model = 'stdp_nn_pre_centered_synapse'\nparams = { alpha = 2.0, Wmax = 4.0 }"}}};
+
 Digest reference_digest(Model model, Step last_step) {
   model.last_step = last_step;
   return run_reference(model, false, [](Step, auto, auto) {}).weights_digest.value();
@@ -236,6 +262,44 @@ TEST_F(Replaying, TakesUpSlicesOfPooledRows) {
            {.threads = 3, .workers = 3, .delivery = {.block_neurons = 5, .own_row_ns = own_row_ns}}, 0);
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
   }
+}
+
+class ReplayingRules : public Replaying,
+                       public testing::WithParamInterface<std::array<std::string_view, 3>> {};
+
+INSTANTIATE_TEST_SUITE_P(, ReplayingRules, testing::ValuesIn(mixed_rules),
+                         [](const auto& rules) { return std::to_string(rules.index); });
+
+TEST_P(ReplayingRules, StartsFromTheFirstWeightsAtEveryVectorWidth) {
+  model = with_declared_rules("1.3", GetParam());
+  run_to(3003, {});
+  const Digest expected = reference_digest(model, 3003);
+  for (const std::string& target : available_vector_targets()) {
+    use_vector_target(target);
+    EXPECT_EQ(run_to(3003, {.threads = 2, .workers = 2}), 3003U) << target;
+    EXPECT_EQ(exported_digest(), expected) << target;
+  }
+  use_vector_target("");
+}
+
+TEST_P(ReplayingRules, TakesUpSlicesAndBasesOnAnyLayout) {
+  model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
+  period = 500;
+  slices_at_once = 13;
+  const std::vector<std::pair<Layout, Step>> runs = {
+      {{.processes = 2}, 0},
+      {{.processes = 2, .threads = 3, .workers = 3, .sharing = Sharing::by_source}, 0},
+      {{.processes = 3, .threads = 2, .workers = 2, .compression = Compression::off}, 0},
+      {{.threads = 2, .workers = 2, .delivery = {.block_neurons = 5, .own_row_ns = 0}}, 0},
+      {{.threads = 3, .workers = 3, .delivery = {.block_neurons = 5, .own_row_ns = 1e30}}, 0},
+      {{.threads = 2, .workers = 2}, 1000},
+      {{.processes = 2}, 1000}};
+  Step replayed = 0;
+  for (Step step = 0; const auto& [layout, base_period] : runs) {
+    replayed += run_to(step += 1201, layout, base_period);
+    EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
+  EXPECT_GT(replayed, 4000U);
 }
 
 TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {

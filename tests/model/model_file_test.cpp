@@ -22,8 +22,8 @@ TEST(ModelFile, FillsInDefaults) {
   EXPECT_EQ(model.interval_steps, 10U);
   EXPECT_EQ(model.populations[1].neurons.first, 10U);
   EXPECT_EQ(model.populations[0].recorded, 10U);
-  EXPECT_EQ(model.populations[0].parameters.size(), 13U);
-  EXPECT_EQ(model.populations[1].parameters.size(), 1U);
+  EXPECT_EQ(model.populations[0].parameters.size(), 14U);
+  EXPECT_EQ(model.populations[1].parameters.size(), 2U);
   EXPECT_EQ(constant(model.populations[0], CommonParameters::V_th), -55);
   EXPECT_EQ(model.projections[0].type, 0U);
   EXPECT_EQ(model.projections[0].weight.mean, 1);
@@ -159,7 +159,7 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {type + "copy_of = 'a'", "13: copy_of must name a synapse type declared above"},
       {type + "model = 'stdp_synapse'\nparams.Wmax = 0", "Wmax must be above or below 0"},
       {type + "model = 'stdp_synapse'\nparams.Kplus = -1", "Kplus must be at least 0"},
-      {type + "model = 'stdp_triplet_synapse'", "13: NEST's 'stdp_triplet_synapse' is not supported"},
+      {type + "model = 'clopath_synapse'", "13: NEST's 'clopath_synapse' is not supported"},
       {type + "model = 'tsodyks2_synapse'\nparams = { U = 2 }", "14: U must be from 0 to 1"},
       {type + "model = 'static_synapse'\nparams = { weight = 2 }", "14: weight belongs to the projection"},
       {pair + "rul = 'one_to_one'", "14: unknown key 'rul'; did you mean 'rule'?"},

@@ -29,7 +29,7 @@ TEST(Hints, MendASlipInAWord) {
 }
 
 TEST(Hints, NeverLeadToAnotherQuantity) {
-  for (const char* name : {"tau_w", "tau_syn", "E_K", "g_ex", "V_max", "V_peak", "tau_minus_triplet", "I_0"})
+  for (const char* name : {"tau_w", "tau_syn", "E_K", "g_ex", "V_max", "V_peak", "tau_minus_stdp", "I_0"})
     EXPECT_THAT(refusal_of_parameter("iaf_psc_exp", name), Not(HasSubstr("did you mean")));
   EXPECT_THAT(refusal_of_parameter("parrot_neuron", "tau_m"), Not(HasSubstr("did you mean")));
   const Names keys = {"name", "model", "target", "start", "record_from", "amplitude_times", "E_ex"};

@@ -206,7 +206,7 @@ def test_all_that_cannot_be_expressed_is_named():
     nest.Connect(nest.Create("mip_generator"), neurons)
     nest.Connect(nest.Create("noise_generator", params={"std": 2.0, "std_mod": 1.0}), neurons)
     nest.Connect(nest.Create("voltmeter", params={"offset": 0.5}), neurons)
-    nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_triplet_synapse")
+    nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="jonke_synapse")
     nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
     with pytest.raises(spikemux.UnsupportedError) as refusal:
         spikemux.from_nest()
@@ -216,7 +216,7 @@ def test_all_that_cannot_be_expressed_is_named():
         "std_mod of noise_generator",
         "voltmeter",
         "iaf_psc_exp_ps",
-        "stdp_triplet_synapse",
+        "jonke_synapse",
     ]:
         assert name in str(refusal.value)
     assert "receptor_type" in str(refusal.value)
@@ -297,16 +297,24 @@ def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
         "tsodyks2_synapse",
         "stdp_pl_synapse_hom",
         "stdp_synapse_hom",
+        "stdp_triplet_synapse",
+        "vogels_sprekeler_synapse",
     }
 
 
-def test_stdp_synapse_is_told_from_its_twin_by_name():
+@pytest.mark.parametrize(
+    "model, twin",
+    [("stdp_synapse", "stdp_nn_pre_centered_synapse"), ("stdp_nn_symm_synapse", "stdp_nn_restr_synapse")],
+)
+def test_twins_are_told_apart_by_name_and_their_copies_are_refused(model, twin):
     neurons = nest.Create("iaf_psc_alpha", 2)
-    nest.Connect(neurons[0], neurons[1], syn_spec={"synapse_model": "stdp_synapse", "Wmax": 7.0})
-    (made,) = spikemux.from_nest().document["synapse_type"]
-    assert (made["model"], made["params"]["Wmax"]) == ("stdp_synapse", 7.0)
-    nest.Connect(neurons[0], neurons[1], syn_spec="stdp_nn_pre_centered_synapse")
-    with pytest.raises(spikemux.UnsupportedError, match="stdp_nn_pre_centered_synapse"):
+    for name in model, twin:
+        nest.Connect(neurons[0], neurons[1], syn_spec={"synapse_model": name, "Wmax": 7.0})
+    made = spikemux.from_nest().document["synapse_type"]
+    assert {(each["model"], each["params"]["Wmax"]) for each in made} == {(model, 7.0), (twin, 7.0)}
+    nest.CopyModel(model, "copy")
+    nest.Connect(neurons[0], neurons[1], syn_spec="copy")
+    with pytest.raises(spikemux.UnsupportedError, match=twin):
         spikemux.from_nest()
 
 

@@ -159,7 +159,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ),
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
         ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
-        ("nest.Connect(a, a, syn_spec='stdp_triplet_synapse')", "stdp_triplet_synapse"),
+        ("nest.Connect(a, a, syn_spec='clopath_synapse')", "clopath_synapse"),
         ("nest.Create('glif_psc').get('has_connections')", "has_connections"),
         ("nest.Create('iaf_psc_exp_multisynapse').get()['has_connections']", "has_connections"),
         ("nest.Connect(a, nest.Create('parrot_neuron'), syn_spec={'receptor_type': 1})", "receptor_type"),

@@ -14,6 +14,8 @@ STATE_FROM_TRACE: dict[str, dict[str, Reading]] = {
     "stdp_synapse": _STDP,
     "stdp_synapse_hom": _STDP,
     "stdp_pl_synapse_hom": _STDP,
+    "vogels_sprekeler_synapse": _STDP,
+    "stdp_triplet_synapse": _STDP | {"Kplus_triplet": lambda trace: trace["second"]},
     "tsodyks2_synapse": {"u": lambda trace: trace["first"], "x": lambda trace: trace["second"]},
     # Its trace has x and y from before the spike's release, and NEST from after it.
     "tsodyks_synapse": {

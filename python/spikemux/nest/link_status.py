@@ -21,8 +21,6 @@ from .parameters import Parameter
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
-# A Simulate changes these.
-SYNAPSE_STATE = ("u", "x", "y", "Kplus")
 RECEPTOR_KEYS = ("receptor", "receptor_type", "rport")
 
 
@@ -32,7 +30,7 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
     }
     if kernel.settings.step == 0:
         return keys
-    return keys - (set(SYNAPSE_STATE) - _readings(kernel, link).keys())
+    return keys - (set(link.rules.state) - _readings(kernel, link).keys())
 
 
 def _readings(kernel: Kernel, link: Link) -> dict[str, Reading]:

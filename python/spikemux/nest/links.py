@@ -7,9 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.synapses import SynapseRules, synapse_rules
+from ..nest_rules.synapses import SynapseRules, is_learning, synapse_rules
 from .catalog import NestModel
-from .errors import NESTError
 from .nodes import Ids
 from .overrides import Overrides
 from .pairs import expected_count
@@ -75,7 +74,7 @@ class Link:
 
     @property
     def learns(self) -> bool:
-        return self.rules.model.startswith("stdp")
+        return is_learning(self.rules.model)
 
     @property
     def receptors(self) -> Any:
@@ -96,10 +95,10 @@ class Link:
         return wiring == "by-source" and is_drawn and self.rules.model == "static_synapse"
 
     def check_signs(self, rows: Any, weights: Any) -> None:
-        """NEST does so where a connection has its own Wmax, and counts 0 as positive."""
-        bound = self.values.get("Wmax")
-        if bound is not None and np.any((weights >= 0) != ((bound[rows] if np.ndim(bound) else bound) >= 0)):
-            raise NESTError(f"the weight and Wmax of {self.synapse.name} must have the same sign")
+        """NEST does so where a connection has its own Wmax."""
+        if (bound := self.values.get("Wmax")) is not None:
+            values = {"weight": weights, "Wmax": bound[rows] if np.ndim(bound) else bound}
+            self.synapse.check_demands(["weight"], values.get)
 
     def value(self, key: str) -> Any:
         return (self.synapse.defaults if key in self.rules.common else self.values)[key]

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from ..model import Table
 from ..nest_rules.nodes import node_rules
+from ..nest_rules.synapses import is_learning
 from .model_files import SYNAPSES, content, sections_of
 
 
@@ -25,7 +26,7 @@ def differ(first: Table, second: Table, kinds: tuple[str, ...]) -> bool:
 
 
 def learns(document: Table) -> bool:
-    return any(each["model"].startswith("stdp") for each in document["synapse_type"])
+    return any(is_learning(each["model"]) for each in document["synapse_type"])
 
 
 def keeps_other_spikes(first: Table, second: Table) -> bool:

@@ -10,11 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..nest_rules.names import is_nest_model
 from ..nest_rules.synapses import (
     GENERATOR_RECORDINGS,
     MOST_PARAMETER_SETS,
     SynapseRules,
     connection_obstacle,
+    is_learning,
     parameter_sets,
     synapse_rules,
 )
@@ -25,6 +27,7 @@ CONNECTIONS_PER_QUERY = 200_000
 
 Columns = dict[str, NDArray[np.float64]]
 Rows = NDArray[np.float64]  # Source, target, weight, delay and receptor.
+Fingerprint = tuple[frozenset[str], int | None]
 
 
 @dataclass(frozen=True)
@@ -50,14 +53,13 @@ class Connections:
 
 def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections:
     connections = Connections()
-    originals = {
-        _fingerprint(nest.GetDefaults(name)): rules
-        for name, rules in synapse_rules().items()
-        if name in nest.synapse_models
-    }
+    originals: dict[Fingerprint, list[str]] = defaultdict(list)
+    for name in filter(is_nest_model, nest.synapse_models):
+        originals[_fingerprint(nest.GetDefaults(name))].append(name)
     for name in nest.synapse_models:
         defaults = nest.GetDefaults(name)
-        rules = originals.get(_fingerprint(defaults))
+        candidates = [name] if is_nest_model(name) else originals[_fingerprint(defaults)]
+        rules = next((synapse_rules()[each] for each in candidates if each in synapse_rules()), None)
         unread = defaults["num_connections"]
         for part in in_parts(nest, name, unread, nodes):
             count, values = len(part), part.get()
@@ -65,10 +67,11 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
             if rules is None or ("weight" in values and "weight" in rules.common):
                 refusals.add(f"the synapse model {name}")
                 break
-            if rules.model == "stdp_synapse" and name not in synapse_rules():
+            twins = {each.removesuffix("_hpc").removesuffix("_lbl") for each in candidates} - {rules.model}
+            if twins and is_learning(rules.model):
                 refusals.add(
-                    f"the synapse model {name}, which NEST does not tell from a stdp_nn_pre_centered_synapse"
-                    " (connect with stdp_synapse itself, or copy stdp_synapse_hom)"
+                    f"the synapse model {name}, for which NEST does not tell a copy of {rules.model} from "
+                    f"one of {min(twins)} (connect with the model itself)"
                 )
                 break
             connections.rules[name] = rules
@@ -85,7 +88,7 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
     return connections
 
 
-def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
+def _fingerprint(defaults: Table) -> Fingerprint:
     """NEST does not say which model a copy was made from, but its keys and its size in memory tell."""
     return frozenset(defaults), defaults.get("sizeof")
 

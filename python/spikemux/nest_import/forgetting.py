@@ -12,13 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..nest_rules.nodes import UNLIMITED, node_rules
+from ..nest_rules.synapses import is_learning
 from .connections import Connections, in_parts
 from .forked import TrialError, in_fork
 from .nodes import Nodes
 from .refusals import Refusals
 
 FIRING_MV = 100.0  # Above the default threshold of each model.
-SILENT_SYNAPSE = {"weight": 0.0, "lambda": 0.0, "Wmax": 1.0}
+LEARNING_RATES = ("lambda", "eta", "Aplus", "Aminus", "Aplus_triplet", "Aminus_triplet")
+SILENT_SYNAPSE = {"weight": 0.0, "Wmax": 1.0, **dict.fromkeys(LEARNING_RATES, 0.0)}
 PLAIN_GENERATOR = {  # For one spike. The user may have changed any of these defaults.
     "origin": 0.0,
     "start": 0.0,
@@ -36,7 +38,7 @@ def check_learning_delays(nest: Any, nodes: Nodes, connections: Connections, ref
     """For a network with no other obstacle."""
     longest = np.zeros(nest.network_size + 1, np.int64)
     for kind, parts in connections.edges.items():
-        for rows in parts if kind.model.startswith("stdp") else ():
+        for rows in parts if is_learning(kind.model) else ():
             np.maximum.at(longest, rows[:, 1].astype(int), np.rint(rows[:, 3] / nest.resolution).astype(int))
     longest[longest <= _steps(nest, nest.min_delay)] = 0  # That covers all delays that there ever were.
     for node in np.flatnonzero(longest).tolist():

@@ -54,7 +54,7 @@ _SAME_SIGN = Demand(
 )
 # By the beginning of a model's name. A model has those demands whose keys it has.
 _DEMANDS = {
-    "": _positive("tau_minus"),
+    "": _positive("tau_minus", "tau_minus_triplet"),
     "iaf": [*_MEMBRANE, *_positive("tau_sfa", "tau_rr"), _below("V_reset", "V_th")],
     "aeif": [
         *_MEMBRANE,
@@ -84,6 +84,12 @@ _DEMANDS = {
     "tsodyks_": [Demand(("x", "y"), "x + y must be at most 1", lambda x, y: x + y > 1)],
     "stdp_pl": _positive("tau_plus"),
     "stdp_synapse.": [*_not_negative("Kplus"), _SAME_SIGN],
+    "stdp_nn": [*_not_negative("Kplus"), _SAME_SIGN],
+    "stdp_triplet": [*_not_negative("Kplus", "Kplus_triplet"), _SAME_SIGN],
+    "vogels": [
+        *_not_negative("Kplus"),
+        Demand(_SAME_SIGN.keys, _SAME_SIGN.text, lambda a, b: (a != 0) & _SAME_SIGN.is_broken(a, b)),
+    ],
 }
 
 

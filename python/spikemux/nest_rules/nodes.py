@@ -39,9 +39,8 @@ _REPORTED = frozenset(
 _NOT_IN_NEST = ("I_syn_ex", "I_syn_in")  # A model file can set these, but NEST only records them.
 _NOT_RECORDED_BY_NEST = ("dg_ex", "dg_in")
 
-# These serve synapse models, structural plasticity or switches that are themselves refused.
+# These serve structural plasticity or switches that are themselves refused.
 _NEURON_HARMLESS = {
-    "tau_minus_triplet": 110.0,
     "Ca": 0.0,
     "tau_Ca": 10000.0,
     "beta_Ca": 0.001,

@@ -35,6 +35,7 @@ _REPORTED = frozenset(
     ]
 )
 _FIXED = {"receptor": 0, "rport": 0, "weight_recorder": ()}
+_WEIGHTS = {"vogels_sprekeler_synapse": 0.5}  # The default, where it is not 1.
 _COMMON = {
     "static_synapse_hom_w": ("weight",),
     "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus"),
@@ -48,6 +49,7 @@ class SynapseRules:
     parameters: tuple[str, ...]  # Of a synapse type.
     common: tuple[str, ...]  # The values that all connections share, and so follow the model's defaults.
     values: ValueRules
+    state: tuple[str, ...]  # The parameters that a Simulate changes.
 
 
 @cache
@@ -61,13 +63,20 @@ def synapse_rules() -> dict[str, SynapseRules]:
             harmless = {"synapse_label": -1} if suffix == "_lbl" else {}
             values = ValueRules(
                 "synapse",
-                {"weight": 1.0, "delay": 1.0, "receptor_type": 0, **parameters},
+                {"weight": _WEIGHTS.get(name, 1.0), "delay": 1.0, "receptor_type": 0, **parameters},
                 harmless,
                 _FIXED,
                 _REPORTED,
             )
-            rules[name + suffix] = SynapseRules(model, tuple(parameters), _COMMON.get(name, ()), values)
+            rules[name + suffix] = SynapseRules(
+                model, tuple(parameters), _COMMON.get(name, ()), values, tuple(known[model]["state"])
+            )
     return rules
+
+
+def is_learning(model: str) -> bool:
+    """By its name in a model file."""
+    return bool(known_models()["synapses"][model]["learns"])
 
 
 def connection_obstacle(source_role: str, target_role: str, model: str) -> str | None:

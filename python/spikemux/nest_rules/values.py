@@ -21,7 +21,7 @@ _POSITIVE = Range("above 0", lambda value: value > 0)
 _NOT_NEGATIVE = Range("at least 0", lambda value: value >= 0)
 # What NEST demands of the values that the program may never see: the harmless ones, and an idle device's.
 RANGES = {
-    **dict.fromkeys(["tau_Ca", "beta_Ca", "tau_minus_triplet", "tau_syn", "tau"], _POSITIVE),
+    **dict.fromkeys(["tau_Ca", "beta_Ca", "tau_syn", "tau"], _POSITIVE),
     **dict.fromkeys(["dt", "interval"], Range("above 0 and finite", lambda ms: (ms > 0) & (ms < np.inf))),
     **dict.fromkeys(["ignore_and_spike_interval", "ignore_and_spike_offset"], _POSITIVE),
     **dict.fromkeys(["Ca", "rho", "rate", "std", "origin", "start", "stop", "precision"], _NOT_NEGATIVE),

@@ -35,18 +35,17 @@ ModelDraft draft_for_devices(const Model& model) {
   return draft;
 }
 
-/// Returns whether tau_minus differs.
+/// Returns whether the time constant of a trace differs.
 bool take_values(Population given, Population& population) {
   if (given.name != population.name || given.neurons.size != population.neurons.size ||
       given.shape() != population.shape() || given.recorded < population.recorded) {
     throw InputError(given.origin +
                      ": a population keeps its name, size, model and ports, and records no fewer neurons");
   }
-  const auto tau_minus = [](const Population& each) {
-    const auto value = each.parameters.find(CommonParameters::tau_minus.key);
-    return value == each.parameters.end() ? 0 : value_digest(value->second);
-  };
-  const bool differs = tau_minus(given) != tau_minus(population);
+  const bool differs = std::ranges::any_of(population.model->parameters, [&](const NeuronParameter& each) {
+    return is_of_trace(each) &&
+           value_digest(given.parameters.at(each.key)) != value_digest(population.parameters.at(each.key));
+  });
   population.recorded = given.recorded;
   population.parameters = std::move(given.parameters);
   population.port_parameters = std::move(given.port_parameters);
@@ -196,7 +195,7 @@ void Edit::read_values(const Table& table, Model& network) {
   if (std::holds_alternative<Distribution>(all)) table.get("name").must_be("a parameter that is an array");
   for (const SourceId neuron : take_listed(table, parameter, network.step_ms, population))
     renewal_.neurons[neuron];
-  if (parameter.key == CommonParameters::tau_minus.key) renewal_.tau_minus = true;
+  if (is_of_trace(parameter)) renewal_.tau_minus = true;
   population.origin = table.origin();
 }
 

@@ -192,15 +192,16 @@ double trace_exponent(double step_ms, double tau_ms) {
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons, TraceUse use) {
   std::vector<double> exponents;
   exponents.reserve(neurons.size());
+  const NeuronParameter& parameter = use == TraceUse::slow ? Common::tau_minus_triplet : Common::tau_minus;
   for (auto first = neurons.begin(); first != neurons.end();) {
     const Population& population = population_of(model, *first);
     const auto last =
         std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
     const NeuronValue& value = use == TraceUse::adding && population.tau_minus_at_spikes
                                    ? *population.tau_minus_at_spikes
-                                   : population.parameters.at(Common::tau_minus.key);
-    for (const double tau : values_of(model, population, Common::tau_minus, value, {first, last})) {
-      if (!(tau > 0)) refuse(population, neurons[exponents.size()], Common::tau_minus, tau, "above 0");
+                                   : population.parameters.at(parameter.key);
+    for (const double tau : values_of(model, population, parameter, value, {first, last})) {
+      if (!(tau > 0)) refuse(population, neurons[exponents.size()], parameter, tau, "above 0");
       exponents.push_back(trace_exponent(model.step_ms, tau));
     }
     first = last;

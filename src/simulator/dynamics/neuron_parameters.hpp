@@ -22,9 +22,9 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
 
 /// In a step, a trace with this time constant falls by 2 to the power of the result.
 double trace_exponent(double step_ms, double tau_ms);
-/// A synapse reads a neuron's trace, and the neuron adds its spikes to it.
-enum class TraceUse { reading, adding };
-/// The exponent of tau_minus, for neurons of any populations.
+/// A synapse reads a neuron's trace, and the neuron adds its spikes to it. Its slow trace is another one.
+enum class TraceUse { reading, adding, slow };
+/// The exponent of tau_minus, or of tau_minus_triplet, for neurons of any populations.
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons,
                                     TraceUse use = TraceUse::reading);
 

@@ -116,8 +116,11 @@ class Engine::Impl final : public Replayer {
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void save_brief(ItemWriter& items) override { save(items, 0); }
-  /// journal/slices-on-a-slow-network.md has the measured ratios.
-  std::optional<Duration> replay_time() const override { return stats().deliver * 3 / 4; }
+  /// journal/slices-on-a-slow-network.md and learning-rules.md have the measured ratios.
+  std::optional<Duration> replay_time() const override {
+    const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
+    return has_declared_rule ? stats().deliver * 2 : stats().deliver * 3 / 4;
+  }
   bool has_slices() const override { return true; }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }

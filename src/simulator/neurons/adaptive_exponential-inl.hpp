@@ -23,12 +23,12 @@ struct AdaptiveExponential : ConductanceNeuron {
   static constexpr NeuronParameter coupling = {"a", 4};
   static constexpr NeuronParameter adaptation_after_spike = {"b", 80.5};
   static constexpr NeuronParameter tau_w = {"tau_w", 144, positive};
-  static constexpr std::array parameters =
-      joined(std::array{C_m.with_default(281), g_L.with_default(30), t_ref.with_default(0),
-                        E_L.with_default(-70.6), E_ex, E_in, V_th.with_default(-50.4),
-                        V_reset.with_default(-60), V_m.with_default(-70.6), I_e, tau_syn_ex.with_default(0.2),
-                        tau_syn_in, tau_minus, V_peak, Delta_T, coupling, adaptation_after_spike, tau_w},
-             initial_values("g_ex", "g_in", "w"));
+  static constexpr std::array parameters = joined(
+      std::array{C_m.with_default(281), g_L.with_default(30), t_ref.with_default(0), E_L.with_default(-70.6),
+                 E_ex, E_in, V_th.with_default(-50.4), V_reset.with_default(-60), V_m.with_default(-70.6),
+                 I_e, tau_syn_ex.with_default(0.2), tau_syn_in, tau_minus, tau_minus_triplet, V_peak, Delta_T,
+                 coupling, adaptation_after_spike, tau_w},
+      initial_values("g_ex", "g_in", "w"));
   static constexpr std::array<Below, 2> conditions = {
       {{V_reset, V_peak}, {.lower = V_th, .upper = V_peak, .may_equal = true}}};
 

@@ -38,9 +38,9 @@ struct GlifPsc : IntegrateAndFire {
   static constexpr std::array parameters = joined(
       std::array{C_m.with_default(58.72), conductance, refractory_ms, E_L.with_default(-78.85),
                  NeuronParameter{V_th.name, -51.68, any, V_th.key, infinity}, V_reset.with_default(-78.85),
-                 V_m.with_default(-78.85), tau_minus, spike_dependent_threshold, th_spike_add, th_spike_decay,
-                 voltage_reset_fraction, voltage_reset_add, after_spike_currents, adapting_threshold,
-                 th_voltage_index, th_voltage_decay},
+                 V_m.with_default(-78.85), tau_minus, tau_minus_triplet, spike_dependent_threshold,
+                 th_spike_add, th_spike_decay, voltage_reset_fraction, voltage_reset_add,
+                 after_spike_currents, adapting_threshold, th_voltage_index, th_voltage_decay},
       initial_values("threshold_spike", "threshold_voltage"), asc_amps, asc_decay, asc_r);
   static constexpr std::array<Below, 3> conditions = {
       {{V_reset, V_th},

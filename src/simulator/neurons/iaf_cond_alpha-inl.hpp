@@ -16,7 +16,7 @@ struct IafCondAlpha : ConductanceNeuron {
   static constexpr std::string_view name = "iaf_cond_alpha";
   static constexpr std::array parameters =
       joined(std::array{C_m, g_L, t_ref, E_L, E_ex, E_in, V_th, V_reset.with_default(-60), V_m, I_e,
-                        tau_syn_ex.with_default(0.2), tau_syn_in, tau_minus},
+                        tau_syn_ex.with_default(0.2), tau_syn_in, tau_minus, tau_minus_triplet},
              initial_values("g_ex", "g_in", "dg_ex", "dg_in"));
 
   enum Variable : std::size_t { dg_ex = own_variables, dg_in, refractory_ms, variables };

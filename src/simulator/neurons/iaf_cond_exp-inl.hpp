@@ -35,6 +35,7 @@ struct IafCondExp : IntegrateAndFire {
                                             tau_syn_ex.with_default(0.2),
                                             tau_syn_in,
                                             tau_minus,
+                                            tau_minus_triplet,
                                             NeuronParameter::initial("g_ex"),
                                             NeuronParameter::initial("g_in")};
 

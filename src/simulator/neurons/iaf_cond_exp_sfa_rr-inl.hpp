@@ -21,10 +21,26 @@ struct IafCondExpSfaRr : ConductanceNeuron {
   static constexpr NeuronParameter tau_rr = {"tau_rr", 1.97, positive};
   static constexpr NeuronParameter E_rr = {"E_rr", -70};
   static constexpr std::array parameters =
-      joined(std::array{C_m.with_default(289.5), g_L.with_default(28.95), t_ref.with_default(0.5), E_L, E_ex,
-                        E_in.with_default(-75), NeuronParameter{V_th.name, -57, any, V_th.key, infinity},
-                        V_reset.with_default(-70), V_m, I_e, tau_syn_ex.with_default(1.5),
-                        tau_syn_in.with_default(10), tau_minus, q_sfa, tau_sfa, E_sfa, q_rr, tau_rr, E_rr},
+      joined(std::array{C_m.with_default(289.5),
+                        g_L.with_default(28.95),
+                        t_ref.with_default(0.5),
+                        E_L,
+                        E_ex,
+                        E_in.with_default(-75),
+                        NeuronParameter{V_th.name, -57, any, V_th.key, infinity},
+                        V_reset.with_default(-70),
+                        V_m,
+                        I_e,
+                        tau_syn_ex.with_default(1.5),
+                        tau_syn_in.with_default(10),
+                        tau_minus,
+                        tau_minus_triplet,
+                        q_sfa,
+                        tau_sfa,
+                        E_sfa,
+                        q_rr,
+                        tau_rr,
+                        E_rr},
              initial_values("g_ex", "g_in", "g_sfa", "g_rr"));
 
   enum Variable : std::size_t { g_sfa = own_variables, g_rr, variables };

@@ -18,9 +18,10 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafPscAlpha : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_alpha";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
-  static constexpr std::array parameters = {C_m,     tau_m,     t_ref,    E_L,        V_th,
-                                            V_reset, V_m,       I_e,      tau_syn_ex, tau_syn_in,
-                                            V_min,   tau_minus, I_syn_ex, I_syn_in};
+  static constexpr std::array parameters = {
+      C_m,     tau_m,      t_ref,      E_L,   V_th,      V_reset,           V_m,
+      I_e,     tau_syn_ex, tau_syn_in, V_min, tau_minus, tau_minus_triplet, I_syn_ex,
+      I_syn_in};
 
   enum Variable : std::size_t { ex_current = variable::common, in_current, ex_slope, in_slope, variables };
   static constexpr std::array<Recordable, 3> recordables = {

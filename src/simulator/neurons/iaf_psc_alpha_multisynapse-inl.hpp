@@ -15,8 +15,8 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafPscAlphaMultisynapse : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_alpha_multisynapse";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
-  static constexpr std::array parameters = {C_m,     tau_m, t_ref, E_L,   V_th,
-                                            V_reset, V_m,   I_e,   V_min, tau_minus};
+  static constexpr std::array parameters = {
+      C_m, tau_m, t_ref, E_L, V_th, V_reset, V_m, I_e, V_min, tau_minus, tau_minus_triplet};
 
   struct EachPort : AlphaPort {
     static constexpr std::array<Recordable, 1> recordables = {{{"I_syn", "pA", current}}};

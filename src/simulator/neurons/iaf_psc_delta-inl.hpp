@@ -17,7 +17,7 @@ struct IafPscDelta : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_delta";
   static constexpr WeightEffect weight_effect = WeightEffect::potential;
   static constexpr std::array parameters = {
-      C_m, tau_m, t_ref, E_L, V_th, V_reset, V_m, I_e, V_min, refractory_input, tau_minus};
+      C_m, tau_m, t_ref, E_L, V_th, V_reset, V_m, I_e, V_min, refractory_input, tau_minus, tau_minus_triplet};
 
   enum Variable : std::size_t { held_input = variable::common, variables };
   static constexpr std::array recordables = {membrane_potential};

@@ -15,7 +15,8 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafPscExpMultisynapse : IntegrateAndFire {
   static constexpr std::string_view name = "iaf_psc_exp_multisynapse";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
-  static constexpr std::array parameters = {C_m, tau_m, t_ref, E_L, V_th, V_reset, V_m, I_e, tau_minus};
+  static constexpr std::array parameters = {C_m,     tau_m, t_ref, E_L,       V_th,
+                                            V_reset, V_m,   I_e,   tau_minus, tau_minus_triplet};
 
   struct EachPort {
     static constexpr std::array parameters = {tau_syn};

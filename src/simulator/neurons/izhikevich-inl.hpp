@@ -37,7 +37,8 @@ struct Izhikevich : CommonParameters {
       NeuronParameter::initial("U_m", -14),
       I_e,
       consistent_integration,
-      tau_minus};
+      tau_minus,
+      tau_minus_triplet};
   static constexpr std::array<Below, 0> conditions = {};
 
   enum Variable : std::size_t { recovery = variable::common, variables };

@@ -131,7 +131,9 @@ constexpr NeuronModel describe(Model /*model*/) {
                                              count_key(Model::parameters, each.upper) == 1;
                                     }),
                 "a condition names a parameter that the model does not list");
-  static_assert(count_key(Model::parameters, Model::tau_minus) == 1, "any neuron can be a target of STDP");
+  static_assert(count_key(Model::parameters, Model::tau_minus) == 1 &&
+                    count_key(Model::parameters, Model::tau_minus_triplet) == 1,
+                "any neuron can be a target of STDP");
   static_assert(std::ranges::all_of(
       Model::parameters, [](auto parameter) { return count_key(Model::parameters, parameter) == 1; }));
   return {.name = Model::name,

@@ -118,6 +118,8 @@ struct CommonParameters {
   static constexpr NeuronParameter V_min = {"V_min", -infinity, any, 10, -infinity};
   static constexpr NeuronParameter refractory_input = {"refractory_input", 0, flag, 11};
   static constexpr NeuronParameter tau_minus = {"tau_minus", 20, positive, 12, infinity};
+  static constexpr NeuronParameter tau_minus_triplet = {
+      .name = "tau_minus_triplet", .default_value = 110, .form = positive, .allowed_infinity = infinity};
   static constexpr NeuronParameter tau_syn = {"tau_syn", 2, positive};
   static constexpr NeuronParameter g_L = {"g_L", 16.6667, not_negative};
   static constexpr NeuronParameter E_ex = {"E_ex", 0};
@@ -125,6 +127,12 @@ struct CommonParameters {
   static constexpr NeuronParameter I_syn_ex = NeuronParameter::initial("I_syn_ex");
   static constexpr NeuronParameter I_syn_in = NeuronParameter::initial("I_syn_in");
 };
+
+/// Whether it serves only the learning synapses onto the neuron.
+constexpr bool is_of_trace(const NeuronParameter& parameter) {
+  return parameter.key == CommonParameters::tau_minus.key ||
+         parameter.key == CommonParameters::tau_minus_triplet.key;
+}
 
 /// One neuron's values of a model's `parameters`, from which its coefficients follow. Asking for any other
 /// does not compile, nor does asking for I_e or an initial value: neurons that differ only in those share

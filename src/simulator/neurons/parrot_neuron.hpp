@@ -9,7 +9,7 @@ namespace spikemux::sim {
 struct ParrotNeuron : CommonParameters {
   static constexpr std::string_view name = "parrot_neuron";
   static constexpr WeightEffect weight_effect = WeightEffect::none;
-  static constexpr std::array parameters = {tau_minus};
+  static constexpr std::array parameters = {tau_minus, tau_minus_triplet};
   static constexpr std::array<Below, 0> conditions = {};
   static constexpr std::array<Recordable, 0> recordables = {};
   static constexpr std::size_t variables = 0;

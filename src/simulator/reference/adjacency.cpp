@@ -37,6 +37,7 @@ void Adjacency::allocate(const Model& model, const InputGrid& grid, const Wiring
   synapses_ = LargeArray<Synapse>(starts_.back().synapse);
   if (ports_of(model) > 1) ports_ = LargeArray<std::uint8_t>(synapses_.size());
   states_ = LargeArray<SynapseState>(starts_.back().state);
+  if (has_own_values(model)) owns_ = LargeArray<double>(states_.size());
 }
 
 void Adjacency::place(const Model& model, const InputGrid& grid, const ConnectionBatch& batch,
@@ -44,6 +45,7 @@ void Adjacency::place(const Model& model, const InputGrid& grid, const Connectio
   const std::size_t size = batch.sources.size();
   const bool with_state = has_state(model, grid, batch.type);
   const SourceTrace trace = initial_trace(model.synapse_types[batch.type]);
+  const std::optional<double> own = initial_own(model.synapse_types[batch.type]);
   std::vector<float> effective(size);
   grid.round(batch.weights, 1, effective.data());
   for (std::size_t i = 0; i < size; ++i) {
@@ -56,6 +58,7 @@ void Adjacency::place(const Model& model, const InputGrid& grid, const Connectio
     if (batch.port > 0) ports_[at.synapse] = static_cast<std::uint8_t>(batch.port);
     synapses_[at.synapse++] = {batch.targets[i], effective[i], static_cast<std::uint16_t>(batch.delays[i]),
                                static_cast<std::uint16_t>(batch.type)};
+    if (own) owns_[at.state] = *own;
     if (with_state) states_[at.state++] = {trace, batch.weight(i), batch.is_double(i)};
     max_delay_ = std::max(max_delay_, batch.delays[i]);
   }

@@ -49,6 +49,10 @@ class Adjacency {
   /// A state for each of the source's synapses that has one, in their order.
   SynapseState* states_of(SourceId source) { return states_.data() + starts_[numbers_[source]].state; }
 
+  /// The Learned::own of one of those. Null if no rule of the model has any.
+  double* own_of(const SynapseState& state) {
+    return owns_.size() == 0 ? nullptr : &owns_[&state - states_.data()];
+  }
   /// For one of those of synapses_of().
   Port port_of(const Synapse& synapse) const {
     return ports_.size() == 0 ? 0 : ports_[&synapse - synapses_.data()];
@@ -74,6 +78,7 @@ class Adjacency {
   LargeArray<Synapse> synapses_;
   LargeArray<std::uint8_t> ports_;  ///< By synapse. Empty if no neuron has several.
   LargeArray<SynapseState> states_;
+  LargeArray<double> owns_;  ///< By state.
   Step max_delay_ = 1;
 };
 

@@ -61,10 +61,15 @@ void Network::deliver(Spike spike) {
   deliveries_ += synapses.size();
 }
 
-Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) const {
+Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) {
   const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
-  if (learns(type))
-    state.weight = stdp_->learn(type, state.trace, step, synapse.target, synapse.delay, state.weight);
+  if (learns(type)) {
+    double* own = adjacency_.own_of(state);
+    const Learned learned = stdp_->learn(type, state.trace, step, synapse.target, synapse.delay,
+                                         {state.weight, own != nullptr ? *own : 0});
+    state.weight = learned.weight;
+    if (own != nullptr) *own = learned.own;
+  }
   advance_trace(type, model_.step_ms, step, state.trace);
   const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
   const double weight = learns(type) ? state.weight : static_cast<float>(state.weight) * factor;

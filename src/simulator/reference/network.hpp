@@ -44,7 +44,7 @@ class Network {
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike);
   /// Passes a spike through a synapse with state, and returns its weight.
-  Weight transmit(const Synapse& synapse, Step step, SynapseState& state) const;
+  Weight transmit(const Synapse& synapse, Step step, SynapseState& state);
 
   const Model& model_;
   const InputGrid& grid_;

@@ -35,6 +35,8 @@ void Network::take_over(Network& old, const Renewal& renewal, std::span<const Sp
     for (const Synapse& synapse : adjacency_.synapses_of(source)) {
       if (has_trace(model_.synapse_types[synapse.type])) state->trace = old_state->trace;
       if (learns(model_.synapse_types[synapse.type])) state->weight = old_state->weight;
+      if (initial_own(model_.synapse_types[synapse.type]))
+        *adjacency_.own_of(*state) = *old.adjacency_.own_of(*old_state);
       if (has_state(model_, grid_, synapse.type)) ++state;
       if (has_state(model_, old.grid_, synapse.type)) ++old_state;
     }

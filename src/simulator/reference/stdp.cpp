@@ -1,6 +1,7 @@
 #include "simulator/reference/stdp.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -16,20 +17,26 @@ Stdp::Stdp(const Model& model, const Subset& subset) : step_ms_(model.step_ms), 
 void Stdp::renew(const Model& model, const Subset& subset) {
   trace_exponents_ = trace_exponents(model, subset.neurons());
   adding_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::adding);
+  slow_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::slow);
 }
 
 void Stdp::note(Spike spike) {
   std::vector<PastSpike>& past = spikes_[spike.source];
-  const PastSpike last = past.empty() ? PastSpike{0, 0} : past.back();
-  const double exponent = static_cast<double>(spike.step - last.step) * adding_exponents_[spike.source];
-  past.push_back({spike.step, equations::decayed(last.trace, exponent) + 1});
+  if (past.empty()) return past.push_back({spike.step, 1, 0});
+  const PastSpike last = past.back();
+  const auto gap = static_cast<double>(spike.step - last.step);
+  past.push_back({spike.step, equations::decayed(last.trace, gap * adding_exponents_[spike.source]) + 1,
+                  equations::decayed(last.slow_trace + 1, gap * slow_exponents_[spike.source])});
 }
 
-double Stdp::learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target,
-                   Step delay, double weight) const {
-  visit_learning(
-      type, [&](const auto& synapse) { weight = learn_by(synapse, trace, step, target, delay, weight); });
-  return weight;
+Learned Stdp::learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target,
+                    Step delay, Learned synapse) const {
+  visit_pair_stdp(type, [&](const auto& rule) {
+    synapse.weight = learn_by(rule, trace, step, target, delay, synapse.weight);
+  });
+  visit_declared(type,
+                 [&](const auto& rule) { synapse = follow(rule, trace, step, target, delay, synapse); });
+  return synapse;
 }
 
 template <class Synapse>
@@ -42,15 +49,7 @@ double Stdp::learn_by(const Synapse& synapse, const SourceTrace& trace, Step ste
   // The synapse sees the target's spikes `delay` late, so it compares them with its own less the delay.
   const std::int64_t previous = std::int64_t{trace.last_step} - delay;
   const std::int64_t now = std::int64_t{step} - delay;
-  // The spike is nearly always among the last few, but there may be any number in one step.
-  const auto first_after = [&](std::int64_t time) {
-    std::size_t reach = 1;
-    while (reach < past.size() && past[past.size() - reach].step > time) reach *= 2;
-    const auto from = past.end() - static_cast<std::ptrdiff_t>(std::min(reach, past.size()));
-    return std::ranges::upper_bound(from, past.end(), time, {}, &PastSpike::step);
-  };
-
-  auto spike = first_after(previous);
+  auto spike = first_after(target, previous);
   const std::int64_t last = std::min(now, previous + stdp_horizon(synapse.tau_plus, step_ms_));
   for (; trace.first != 0 && spike != past.end() && spike->step <= last; ++spike) {
     const double exponent =
@@ -62,12 +61,51 @@ double Stdp::learn_by(const Synapse& synapse, const SourceTrace& trace, Step ste
   // The source's trace is 0 for any others.
   if (spike != past.end() && spike->step <= now) weight = GetLane(rule.raised(lane(weight), lane(0)));
 
-  const std::reverse_iterator before(first_after(now - 1));
-  const double target_trace =
-      before == past.rend() ? 0
-                            : equations::decayed(before->trace, static_cast<double>(now - before->step) *
-                                                                    trace_exponents_[target]);
-  return GetLane(rule.lowered(lane(weight), lane(target_trace)));
+  return GetLane(rule.lowered(lane(weight), lane(target_trace(target, now, Counting::all))));
+}
+
+template <class Rule>
+Learned Stdp::follow(const Rule& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
+                     Learned synapse) const {
+  const RuleState state = rule.state();
+  const std::int64_t previous = std::int64_t{trace.last_step} - delay;
+  const std::int64_t now = std::int64_t{step} - delay;
+  const auto at = [&](std::int64_t time, const DeclaredTrace& declared, double value) {
+    const double exponent = trace_exponent(step_ms_, declared.tau_ms);
+    return equations::decayed(value, static_cast<double>(time - previous) * exponent);
+  };
+
+  bool has_paired = false;
+  for (auto spike = first_after(target, previous); spike != spikes_[target].end() && spike->step <= now;
+       ++spike) {
+    const bool pairs =
+        trace.first != 0 && spike->step - previous <= stdp_horizon(state.source.tau_ms, step_ms_);
+    AtTargetSpike seen = {.has_paired = std::exchange(has_paired, true)};
+    if (pairs) seen.source_trace = at(spike->step, state.source, trace.first);
+    if (pairs && state.has_slow_target) seen.slow_target_trace = spike->slow_trace;
+    rule.at_target_spike(synapse, seen);
+    if (!pairs) break;
+  }
+  rule.at_source_spike(synapse, {at(now, state.source, trace.first),
+                                 state.second_source ? at(now, *state.second_source, trace.second) : 0,
+                                 target_trace(target, now, state.target), has_paired});
+  return synapse;
+}
+
+std::vector<Stdp::PastSpike>::const_iterator Stdp::first_after(SourceId target, std::int64_t step) const {
+  // The spike is nearly always among the last few, but there may be any number in one step.
+  const std::vector<PastSpike>& past = spikes_[target];
+  std::size_t reach = 1;
+  while (reach < past.size() && past[past.size() - reach].step > step) reach *= 2;
+  const auto from = past.end() - static_cast<std::ptrdiff_t>(std::min(reach, past.size()));
+  return std::ranges::upper_bound(from, past.end(), step, {}, &PastSpike::step);
+}
+
+double Stdp::target_trace(SourceId target, std::int64_t step, Counting counting) const {
+  const std::reverse_iterator before(first_after(target, step - 1));
+  if (before == spikes_[target].rend()) return 0;
+  return equations::decayed(counting == Counting::all ? before->trace : 1,
+                            static_cast<double>(step - before->step) * trace_exponents_[target]);
 }
 
 }  // namespace spikemux::sim::reference

@@ -18,23 +18,31 @@ class Stdp {
   /// In step order.
   void note(Spike spike);
 
-  /// The weight after a spike sent at `step`. `trace` is from before that spike.
-  double learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target, Step delay,
-               double weight) const;
+  /// The synapse after a spike sent at `step`. `trace` is from before that spike.
+  Learned learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target, Step delay,
+                Learned synapse) const;
 
  private:
   struct PastSpike {
     std::int64_t step;
-    double trace;  ///< Just after it.
+    double trace;       ///< Just after it.
+    double slow_trace;  ///< Just before it.
   };
 
   template <class Synapse>
   double learn_by(const Synapse& synapse, const SourceTrace& trace, Step step, SourceId target, Step delay,
                   double weight) const;
+  template <class Rule>
+  Learned follow(const Rule& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
+                 Learned synapse) const;
+  std::vector<PastSpike>::const_iterator first_after(SourceId target, std::int64_t step) const;
+  /// Without the spikes of that step.
+  double target_trace(SourceId target, std::int64_t step, Counting counting) const;
 
   double step_ms_;
   std::vector<double> trace_exponents_;
   std::vector<double> adding_exponents_;
+  std::vector<double> slow_exponents_;
   std::vector<std::vector<PastSpike>> spikes_;
 };
 

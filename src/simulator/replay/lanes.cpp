@@ -151,7 +151,7 @@ void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& t
 
 HWY_NOINLINE void take_turn(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
                             Lanes& lanes) {
-  visit_learning(type, [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
+  visit_pair_stdp(type, [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
 }
 
 /// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.

@@ -11,7 +11,8 @@ ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neuro
       targets_(neurons.size()),
       gaps_(parts),
       traces_before_(parts),
-      present_traces_before_(neurons.size()) {}
+      present_traces_before_(neurons.size()),
+      present_slow_traces_(history_.impl().slow ? neurons.size() : 0) {}
 
 void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
 std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
@@ -62,6 +63,8 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
       add_spike(step, past.traces.back());
     }
 
+    if (const std::optional<SlowTraces>& slow = history_.impl().slow)
+      present_slow_traces_[position] = slow->of(position).data() + (target.present - oldest);
     double* before = &traces_before_[part][oldest - gaps_[part].data()];
     present_traces_before_[position] = before + (target.present - oldest);
     *before = 0;

@@ -52,6 +52,10 @@ class ReplayTargets {
   double trace_before(std::uint32_t position, const Gap* gap) const {
     return present_traces_before_[position][gap - targets_[position].present];
   }
+  /// If the model has_slow_traces(): that of the spike which ends the gap.
+  double slow_trace_at_end(std::uint32_t position, const Gap* gap) const {
+    return present_slow_traces_[position][gap - targets_[position].present];
+  }
 
  private:
   std::span<const SourceId> neurons_;
@@ -61,6 +65,7 @@ class ReplayTargets {
   std::vector<LargeArray<Gap>> gaps_;              // by part
   std::vector<LargeArray<double>> traces_before_;  // by part and gap
   std::vector<const double*> present_traces_before_;
+  std::vector<const double*> present_slow_traces_;
   std::span<const double> decays_;
 };
 

@@ -16,7 +16,11 @@ constexpr std::size_t usual_source_gaps = 1 << 16;
 }  // namespace
 
 void RowReplayer::add(const LearningRow& row) {
-  KnownSource known = known_[row.source % window];
+  if (is_declared(model_.synapse_types[row.type])) {
+    if (!declared_) declared_.emplace(model_, sources_, targets_, spikes_);
+    return declared_->add(row);
+  }
+  KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
   if (known.first_gap == 0) return;
   const Gap* const source = &source_gaps_[known.first_gap];
@@ -42,16 +46,16 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
   spikes_.read(source, steps_);
   const std::size_t gaps = steps_.size() + 2;
   if (type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
-    finish();
+    finish_pair_stdp();
     type_ = type;
-    visit_learning(model_.synapse_types[type_],
-                   [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
+    visit_pair_stdp(model_.synapse_types[type_],
+                    [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
     source_gaps_.reserve(std::max(usual_source_gaps, gaps));
   }
   const SourceTrace& trace = sources_.trace(type, source);
   const auto first_gap = static_cast<std::uint32_t>(source_gaps_.size() + 1);
   if (!steps_.empty()) add_source_gaps(trace);
-  return known_[source % window] = {source, steps_.empty() ? 0 : first_gap};
+  return known_[source % replay_window] = {source, steps_.empty() ? 0 : first_gap};
 }
 
 void RowReplayer::add_source_gaps(SourceTrace trace) {
@@ -73,10 +77,15 @@ void RowReplayer::add_source_gaps(SourceTrace trace) {
 }
 
 void RowReplayer::finish() {
+  finish_pair_stdp();
+  if (declared_) declared_->finish();
+}
+
+void RowReplayer::finish_pair_stdp() {
   admit_waiting();
   empty_lanes(model_.synapse_types[type_], model_.step_ms, targets_, lanes_);
   source_gaps_.clear();
-  known_.assign(window, {});
+  known_.assign(replay_window, {});
 }
 
 }  // namespace spikemux::sim

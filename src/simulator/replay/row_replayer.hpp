@@ -5,26 +5,14 @@
 #pragma once
 
 #include "simulator/replay/lanes.hpp"
-#include "simulator/replay/replay_sources.hpp"
+#include "simulator/replay/rule_replayer.hpp"
 
 namespace spikemux::sim {
-
-/// Some learning synapses of one source and type.
-struct LearningRow {
-  SynapseType type = 0;
-  SourceId source = 0;
-  std::span<const std::uint32_t> targets;  ///< Positions.
-  std::span<const Step> delays;
-  LearnedWeights weights;
-};
 
 /// One worker's replay of one SpikeTrains. The targets must have taken those spikes, and the sources must not
 /// have passed them yet.
 class RowReplayer {
  public:
-  /// Rows of so many consecutive sources may come in any order, and each source is prepared about once.
-  static constexpr SourceId window = 2048;
-
   /// Keeps all four references.
   RowReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
               const SpikeTrains& spikes)
@@ -45,19 +33,21 @@ class RowReplayer {
   /// Of the spikes in steps_.
   void add_source_gaps(SourceTrace trace);
   void admit_waiting();
+  void finish_pair_stdp();
 
   const Model& model_;
   const ReplaySources& sources_;
   const ReplayTargets& targets_;
   const SpikeTrains& spikes_;
 
-  SynapseType type_ = 0;  // of all that wait
+  std::optional<RuleReplayer> declared_;  // from the first row of a DeclaredRule on
+  SynapseType type_ = 0;                  // of all that wait
   std::optional<StdpTraceRule> rule_;
   Lanes lanes_{};
   std::array<WaitingSynapse, Lanes::most_waiting> waiting_{};
   std::size_t waiting_count_ = 0;
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
-  std::vector<KnownSource> known_ = std::vector<KnownSource>(window);
+  std::vector<KnownSource> known_ = std::vector<KnownSource>(replay_window);
   std::vector<Step> steps_;
   std::vector<double> decays_;
 };

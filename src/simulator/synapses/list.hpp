@@ -1,14 +1,15 @@
 // The synapse models. Parsing, digests, row types, the engine, the reference and Python all follow this list.
 //
-// To add one, write a file like tsodyks2_synapse.hpp and append its struct here. The struct has:
+// To add one, write a file and put its struct into the list. The struct has:
 //   name, plasticity
 //   doubles, parameters()  Its parameters with their defaults, and their names. None can be left out.
-//   initial_trace()        Unless it is static: a source's trace before the first spike ...
+// A learning rule has what learning_rule.hpp lists. Short-term plasticity, as in tsodyks2_synapse.hpp, has:
+//   initial_trace()        A source's trace before the first spike ...
 //   TraceRule              ... and how a spike changes it. list_exponents() gives the powers of e by which
 //                          values decay over a gap, and advance() takes those decays in the same order.
-//   largest_release()      For Plasticity::release.
-//   Equations, is_bounded, For Plasticity::learning. `Equations` names its WeightRule, in
-//   lambda, tau_plus       dynamics/learning/stdp_equations-inl.hpp.
+//   largest_release()
+// The two rules of pair STDP have a fast path in place of handlers. Their `Equations` name a WeightRule, in
+// dynamics/learning/stdp_equations-inl.hpp.
 #pragma once
 
 #include <optional>
@@ -17,16 +18,21 @@
 #include <vector>
 
 #include "simulator/synapses/static_synapse.hpp"
+#include "simulator/synapses/stdp_nn_synapses.hpp"
 #include "simulator/synapses/stdp_pl_synapse_hom.hpp"
 #include "simulator/synapses/stdp_synapse.hpp"
+#include "simulator/synapses/stdp_triplet_synapse.hpp"
 #include "simulator/synapses/tsodyks2_synapse.hpp"
 #include "simulator/synapses/tsodyks_synapse.hpp"
+#include "simulator/synapses/vogels_sprekeler_synapse.hpp"
 
 namespace spikemux::sim {
 
-/// Digests hold a model's position, so a new one goes to the end.
-using SynapseModel = std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse,
-                                  BoundedStdpSynapse, BoundedStdpSynapseHom>;
+/// Stored runs know a model by its name, so the order is free.
+using SynapseModel =
+    std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse, BoundedStdpSynapse,
+                 BoundedStdpSynapseHom, VogelsSprekelerSynapse, StdpTripletSynapse, StdpNnSymmSynapse,
+                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse>;
 
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {
@@ -76,6 +82,17 @@ inline std::optional<double> synapse_parameter(const SynapseModel& model, std::s
   return found;
 }
 
+inline SynapseRole role_of(const SynapseModel& model, std::string_view name) {
+  return std::visit(
+      [&](const auto& synapse) {
+        for (const auto& parameter : synapse.parameters()) {
+          if (parameter.name == name) return parameter.role;
+        }
+        return SynapseRole::none;
+      },
+      model);
+}
+
 /// Calls visit(synapse) with the type's model, if that has a trace.
 template <class Visit>
 void visit_plastic(const SynapseTypeSpec& type, Visit visit) {
@@ -86,28 +103,67 @@ void visit_plastic(const SynapseTypeSpec& type, Visit visit) {
       type.model);
 }
 
-/// The same if it learns, with the model whose equations it has.
+/// The same if it is a DeclaredRule.
 template <class Visit>
-void visit_learning(const SynapseTypeSpec& type, Visit visit) {
+void visit_declared(const SynapseTypeSpec& type, Visit visit) {
   visit_plastic(type, [&]<class Model>(const Model& synapse) {
-    if constexpr (Model::plasticity == Plasticity::learning)
+    if constexpr (DeclaredRule<Model>) visit(synapse);
+  });
+}
+
+/// The same if it learns on the fast path, with the model whose equations it has.
+template <class Visit>
+void visit_pair_stdp(const SynapseTypeSpec& type, Visit visit) {
+  visit_plastic(type, [&]<class Model>(const Model& synapse) {
+    if constexpr (requires { typename Model::Equations; })
       visit(static_cast<const typename Model::Equations&>(synapse));
   });
+}
+
+/// Empty unless it is a DeclaredRule.
+inline std::optional<RuleState> declared_state(const SynapseTypeSpec& type) {
+  std::optional<RuleState> state;
+  visit_declared(type, [&](const auto& rule) { state = rule.state(); });
+  return state;
+}
+
+inline bool is_declared(const SynapseTypeSpec& type) {
+  static constexpr auto by_model = []<class... Models>(std::variant<Models...> /*list*/) {
+    return std::array{DeclaredRule<Models>...};
+  }(SynapseModel());
+  return by_model[type.model.index()];
+}
+
+inline bool reads_slow_trace(const SynapseTypeSpec& type) {
+  return declared_state(type).value_or(RuleState()).has_slow_target;
+}
+
+/// Empty unless its synapses keep a Learned::own.
+inline std::optional<double> initial_own(const SynapseTypeSpec& type) {
+  return declared_state(type).value_or(RuleState()).own;
+}
+
+/// What a synapse has of a Learned, in its record and in a checkpoint: the weight, and then any own value.
+inline unsigned learned_doubles(const SynapseTypeSpec& type) {
+  return !learns(type) ? 0 : initial_own(type) ? 2 : 1;
 }
 
 /// Its Wmax, if it has one. All that it delivers has that sign.
 inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
   std::optional<double> bound;
-  visit_learning(type, [&]<class Model>(const Model& synapse) {
-    if constexpr (Model::is_bounded) bound = synapse.Wmax;
+  visit_plastic(type, [&]<class Model>(const Model& synapse) {
+    if constexpr (Model::plasticity == Plasticity::learning) {
+      if constexpr (Model::is_bounded) bound = synapse.Wmax;
+    }
   });
   return bound;
 }
 
-/// Of a type that learns.
+/// Of a type that learns: the time constant of the source's trace with which the target's spikes pair.
 inline double tau_plus_of(const SynapseTypeSpec& type) {
   double tau_plus = 0;
-  visit_learning(type, [&](const auto& synapse) { tau_plus = synapse.tau_plus; });
+  visit_pair_stdp(type, [&](const auto& synapse) { tau_plus = synapse.tau_plus; });
+  visit_declared(type, [&](const auto& rule) { tau_plus = rule.state().source.tau_ms; });
   return tau_plus;
 }
 

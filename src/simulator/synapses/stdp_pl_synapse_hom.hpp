@@ -20,8 +20,8 @@ struct StdpSynapse {
     return {{{"lambda", &StdpSynapse::lambda},
              {"alpha", &StdpSynapse::alpha},
              {"mu", &StdpSynapse::mu},
-             {"tau_plus", &StdpSynapse::tau_plus, SynapseCondition::time_constant},
-             {"Kplus", &StdpSynapse::Kplus}}};
+             {"tau_plus", &StdpSynapse::tau_plus, SynapseCondition::time_constant, SynapseRole::sets_horizon},
+             {"Kplus", &StdpSynapse::Kplus, SynapseCondition::none, SynapseRole::initial}}};
   }
 
   SourceTrace initial_trace() const { return {Kplus}; }

@@ -25,8 +25,8 @@ struct BoundedStdpSynapse {
              {"mu_plus", &BoundedStdpSynapse::mu_plus},
              {"mu_minus", &BoundedStdpSynapse::mu_minus},
              {"Wmax", &BoundedStdpSynapse::Wmax, not_zero},
-             {"tau_plus", &BoundedStdpSynapse::tau_plus, time_constant},
-             {"Kplus", &BoundedStdpSynapse::Kplus, not_negative}}};
+             {"tau_plus", &BoundedStdpSynapse::tau_plus, time_constant, SynapseRole::sets_horizon},
+             {"Kplus", &BoundedStdpSynapse::Kplus, not_negative, SynapseRole::initial}}};
   }
 
   SourceTrace initial_trace() const { return {Kplus}; }

@@ -1,4 +1,4 @@
-// The trace K of a source, which all learning rules share. Their weights' equations are in
+// The trace K of a source, in the rules that have a fast path. Their weights' equations are in
 // dynamics/learning/stdp_equations-inl.hpp.
 #pragma once
 

@@ -31,11 +31,19 @@ inline constexpr std::size_t most_trace_decays = 3;
 /// A time constant may be infinite.
 enum class SynapseCondition { none, fraction, not_zero, not_negative, time_constant, time_constant_or_zero };
 
+/// What a branch must know of a parameter.
+enum class SynapseRole {
+  none,
+  initial,      ///< It is the value of some state at time 0.
+  sets_horizon  ///< The stdp_horizon() goes by it.
+};
+
 template <class Model>
 struct SynapseParameter {
   std::string_view name;
   double Model::*member;
   SynapseCondition condition = SynapseCondition::none;
+  SynapseRole role = SynapseRole::none;
 };
 
 }  // namespace spikemux::sim

@@ -21,8 +21,8 @@ struct Tsodyks2Synapse {
   static constexpr std::array<SynapseParameter<Tsodyks2Synapse>, 5> parameters() {
     using enum SynapseCondition;
     return {{{"U", &Tsodyks2Synapse::U, fraction},
-             {"u", &Tsodyks2Synapse::u, fraction},
-             {"x", &Tsodyks2Synapse::x},
+             {"u", &Tsodyks2Synapse::u, fraction, SynapseRole::initial},
+             {"x", &Tsodyks2Synapse::x, none, SynapseRole::initial},
              {"tau_rec", &Tsodyks2Synapse::tau_rec, time_constant},
              {"tau_fac", &Tsodyks2Synapse::tau_fac, time_constant_or_zero}}};
   }

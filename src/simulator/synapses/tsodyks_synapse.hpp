@@ -24,9 +24,9 @@ struct TsodyksSynapse {
   static constexpr std::array<SynapseParameter<TsodyksSynapse>, 7> parameters() {
     using enum SynapseCondition;
     return {{{"U", &TsodyksSynapse::U, fraction},
-             {"u", &TsodyksSynapse::u, fraction},
-             {"x", &TsodyksSynapse::x, fraction},
-             {"y", &TsodyksSynapse::y, fraction},
+             {"u", &TsodyksSynapse::u, fraction, SynapseRole::initial},
+             {"x", &TsodyksSynapse::x, fraction, SynapseRole::initial},
+             {"y", &TsodyksSynapse::y, fraction, SynapseRole::initial},
              {"tau_psc", &TsodyksSynapse::tau_psc, time_constant},
              {"tau_rec", &TsodyksSynapse::tau_rec, time_constant},
              {"tau_fac", &TsodyksSynapse::tau_fac, time_constant_or_zero}}};

@@ -365,7 +365,7 @@ double NeuronGroup::predict_bytes(const Model& model, double share, unsigned gro
     double coefficients = 0;
     double most_varying = 0;
     for (const NeuronParameter& parameter : population.model->parameters) {
-      if (parameter.is_initial || parameter.key == CommonParameters::tau_minus.key) continue;
+      if (parameter.is_initial || is_of_trace(parameter)) continue;
       const double varying =
           varying_share(population.parameters.at(parameter.key), max_subgroup_size * groups / share);
       most_varying = std::max(most_varying, varying);

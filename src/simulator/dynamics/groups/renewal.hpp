@@ -10,7 +10,7 @@ namespace spikemux::sim {
 
 struct Renewal {
   bool synapse_types = false;
-  bool tau_minus = false;
+  bool tau_minus = false;  ///< Or tau_minus_triplet.
   bool stimuli = false;
   bool recorders = false;
   /// Those with new values, by position. Each has the variables that go back to their initial values.

@@ -10,6 +10,9 @@ struct [[gnu::packed, gnu::may_alias]] WeightInRecord {
   double value;
 };
 
+/// The Learned::own that follows a weight, if its rule has one.
+inline WeightInRecord& own_after(WeightInRecord& weight) { return (&weight)[1]; }
+
 /// Those of neighbouring synapses.
 struct LearnedWeights {
   WeightInRecord& operator[](std::size_t i) const {

@@ -15,7 +15,11 @@ namespace {
 template <class Visit>
 void with_rule(const SynapseTypeSpec& type, double step_ms, Visit visit) {
   visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
-    visit(typename Synapse::TraceRule(synapse, step_ms));
+    if constexpr (DeclaredRule<Synapse>) {
+      visit(DeclaredTraceRule(synapse.state()));
+    } else {
+      visit(typename Synapse::TraceRule(synapse, step_ms));
+    }
   });
 }
 
@@ -23,7 +27,13 @@ void with_rule(const SynapseTypeSpec& type, double step_ms, Visit visit) {
 
 SourceTrace initial_trace(const SynapseTypeSpec& type) {
   SourceTrace trace;
-  visit_plastic(type, [&](const auto& synapse) { trace = synapse.initial_trace(); });
+  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+    if constexpr (DeclaredRule<Synapse>) {
+      trace = DeclaredTraceRule(synapse.state()).initial();
+    } else {
+      trace = synapse.initial_trace();
+    }
+  });
   return trace;
 }
 
@@ -78,7 +88,7 @@ void TraceBatch::for_each_run(Visit visit) const {
   }
 }
 
-std::span<const Arrival> TraceBatch::advance_all() {
+std::span<const Arrival> TraceBatch::advance_all(std::vector<SourceTrace>& befores) {
   decays_.resize(most_trace_decays * spikes_.size() + max_doubles);
   arrivals_.resize(spikes_.size());
   double* exponents = decays_.data();
@@ -89,15 +99,20 @@ std::span<const Arrival> TraceBatch::advance_all() {
   std::fill_n(exponents, max_doubles, 0);  // whole vectors are the quickest
   math::exp(std::span(decays_).first(padded(exponents - decays_.data())));
   const double* decays = decays_.data();
-  for_each_run([&](const auto& rule, std::size_t first, std::size_t end) {
+  for_each_run([&]<class Rule>(const Rule& rule, std::size_t first, std::size_t end) {
+    constexpr bool keeps_before = std::is_same_v<Rule, DeclaredTraceRule>;
+    if (keeps_before && befores.size() < size_) befores.resize(size_);
     for (std::size_t i = first; i < end; ++i) {
       const auto [trace, previous, step] = spikes_[i];
       const SourceTrace before = *trace;
       rule.advance(previous, step, decays, *trace);
-      if constexpr (requires { rule.gain(before); }) {
-        arrivals_[i] = {rule.gain(before), rule.pairs(before) ? previous : step, step};
+      if constexpr (keeps_before) {
+        befores[i] = {before.first, before.second, previous};
+        arrivals_[i] = {{.before = &befores[i]}, before.first != 0 ? previous : step, step};
+      } else if constexpr (requires { rule.gain(before); }) {
+        arrivals_[i] = {{rule.gain(before)}, rule.pairs(before) ? previous : step, step};
       } else {
-        arrivals_[i] = {release(*trace), previous, step};
+        arrivals_[i] = {{release(*trace)}, previous, step};
       }
     }
   });

@@ -109,6 +109,7 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   }
   impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps + model.held_steps;
   impl_->past.resize(neurons.size());
+  if (has_slow_traces(model)) impl_->slow.emplace(model, neurons);
   impl_->is_branch = model.is_branch;
   if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);
   if (std::ranges::any_of(model.populations,
@@ -126,6 +127,7 @@ SpikeHistory::~SpikeHistory() = default;
 
 void SpikeHistory::add(std::uint32_t index, Step step) {
   const NewestSpikes& last = impl_->newest[index];
+  if (impl_->slow) impl_->slow->add(index, static_cast<double>(std::int64_t{step} - last.step));
   impl_->append(index, static_cast<std::int32_t>(step),
                 trace_after(last, step, impl_->adding_exponent(index)));
 }
@@ -151,19 +153,26 @@ void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> rang
   const auto traced = past.steps.end() - past.traces.size();
   auto kept = past.steps.begin();
   auto range = ranges.begin();
+  std::vector<double> slow = impl_->slow ? impl_->slow->of(index) : std::vector<double>();
   for (auto spike = kept; spike != traced; ++spike) {
     const auto step = static_cast<Step>(*spike);
     while (range->last < step) ++range;
-    if (step >= range->first) *kept++ = *spike;
+    if (step < range->first) continue;
+    if (impl_->slow) slow[kept - past.steps.begin()] = slow[spike - past.steps.begin()];
+    *kept++ = *spike;
   }
   if (kept == traced) return;
+  if (impl_->slow) {
+    slow.erase(slow.begin() + (kept - past.steps.begin()), slow.begin() + (traced - past.steps.begin()));
+    impl_->slow->replace(index, std::move(slow));
+  }
   past.steps.erase(kept, traced);
   impl_->copy_newest(index);
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
 /// The later traces follow from those. In a branch they may come from several values of tau_minus, so it puts
-/// a 0 before their number, and each after its gap.
+/// a 0 before their number, and each after its gap. Any slow traces come last.
 void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
   const PastSpikes& past = impl_->past[index];
   out.varint(past.steps.size());
@@ -179,6 +188,7 @@ void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
     if (lists_traces && left < past.traces.size()) out.put(past.traces[past.traces.size() - left]);
     --left;
   }
+  if (impl_->slow) impl_->slow->save(index, out);
 }
 
 void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
@@ -204,10 +214,12 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
     impl_->append(index, static_cast<std::int32_t>(step), trace);
   }
   keep_last(impl_->past[index].traces, traced);
+  if (impl_->slow) impl_->slow->load(index, spikes, in);
 }
 
 void SpikeHistory::clear(std::uint32_t index) {
   impl_->past[index] = {};
+  if (impl_->slow) impl_->slow->replace(index, {});
   impl_->copy_newest(index);
 }
 
@@ -217,7 +229,15 @@ std::size_t SpikeHistory::bytes() const {
   for (const PastSpikes& past : impl_->past) {
     bytes += past.steps.capacity() * sizeof(std::int32_t) + past.traces.capacity() * sizeof(double);
   }
-  return bytes;
+  return bytes + (impl_->slow ? impl_->slow->bytes() : 0);
+}
+
+double SpikeHistory::predict_bytes(const Model& model, double spikes) {
+  return 150 + 6 * spikes + (has_slow_traces(model) ? SlowTraces::predict_bytes(spikes) : 0);
+}
+
+double SpikeHistory::predict_saved_bytes(const Model& model, double spikes) {
+  return 11 + (2 + (has_slow_traces(model) ? sizeof(double) : 0)) * spikes;
 }
 
 }  // namespace spikemux::sim

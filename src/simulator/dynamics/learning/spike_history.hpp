@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/dynamics/learning/slow_traces.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "spikemux/large_array.hpp"
 
@@ -29,6 +30,8 @@ struct alignas(32) EarlierSpikes {
 
   std::array<std::int32_t, size> steps;
 };
+
+static_assert(SlowTraces::newest == 1 + EarlierSpikes::size);
 
 /// All that are not forgotten, of which those above are the last.
 struct PastSpikes {
@@ -60,6 +63,7 @@ class SpikeHistory::Impl {
   LargeArray<EarlierSpikes> earlier;
   LargeArray<double> traces_before;  ///< Just after each `step_before`.
   std::vector<PastSpikes> past;
+  std::optional<SlowTraces> slow;         ///< If the model has_slow_traces(): one for each of the past steps.
   std::vector<double> exponents;          ///< The trace_exponent() by which a synapse reads each trace.
   std::optional<double> common_exponent;  ///< If all targets of learning synapses have the same.
   bool is_branch = false;

@@ -14,7 +14,9 @@ namespace {
 constexpr hn::CappedTag<std::uint8_t, 32> marks;
 constexpr hn::CappedTag<std::int32_t, 8> lines;
 /// One vector of marks and one of lines serve a row of so many synapses.
-constexpr std::size_t short_row = std::min(hn::MaxLanes(marks), (hn::MaxLanes(lines) - 1) * line_bytes / 12);
+template <std::size_t record_bytes>
+constexpr std::size_t short_row = std::min(hn::MaxLanes(marks), (hn::MaxLanes(lines) - 1) * line_bytes /
+                                                                    std::max<std::size_t>(12, record_bytes));
 
 HWY_INLINE void list_lines(std::uint32_t offset, std::int32_t* to) {
   const auto starts = hn::ShiftLeft<std::countr_zero(line_bytes)>(hn::Iota(lines, 0));
@@ -46,7 +48,7 @@ HWY_NOINLINE const RowSpike* take_rows(const RowSpike* row, const RowSpike* end,
         ((offset & (line_bytes - 1)) + count * record_bytes + line_bytes - 1) / line_bytes;
     hn::StoreU(mark, marks, &batch.row_marks[size]);
     list_lines(offset, next_line);
-    if (count > short_row) [[unlikely]] {
+    if (count > short_row<record_bytes>) [[unlikely]] {
       for (std::size_t done = hn::Lanes(marks); done < count; done += hn::Lanes(marks))
         hn::StoreU(mark, marks, &batch.row_marks[size + done]);
       for (std::size_t done = hn::Lanes(lines); done < row_lines; done += hn::Lanes(lines))
@@ -85,9 +87,11 @@ void touch_each_page(const StdpBatch& batch) {
 
 const RowSpike* take_any_rows(std::span<const RowSpike> rows, const Arrival* arrivals, std::size_t most,
                               StdpBatch& batch) {
-  constexpr std::array by_address = {take_rows<10>, take_rows<11>, take_rows<12>};
-  return by_address[batch.synapses.address_bytes - 2](rows.data(), rows.data() + rows.size(), arrivals, most,
-                                                      batch);
+  constexpr std::array by_size = {take_rows<10>, take_rows<11>, take_rows<12>,
+                                  take_rows<18>, take_rows<19>, take_rows<20>};
+  const LearningSynapses& synapses = batch.synapses;
+  return by_size[3 * (synapses.doubles - 1) + synapses.address_bytes - 2](
+      rows.data(), rows.data() + rows.size(), arrivals, most, batch);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -142,6 +146,11 @@ void StdpBatch::fill(WaitingRows& waiting) {
     taken = rest.empty() ? 0 : take(rest, is_near_end ? capacity : usual_size);
   }
   std::fill_n(&row_marks[size], slack, static_cast<std::uint8_t>(row_count - 1));
+  if (!is_declared(*synapses.type)) return;
+  // The batch may be held back for longer than the arrivals last.
+  source_traces.resize(row_count);
+  for (std::size_t row = 0; row < row_count; ++row)
+    source_traces[row] = *std::bit_cast<const SourceTrace*>(gains[row]);
 }
 
 }  // namespace spikemux::sim

@@ -11,8 +11,8 @@
 
 namespace spikemux::sim {
 
-/// Learning synapses of one type, by slot. A record is an address of 2 to 4 bytes, and then the weight as a
-/// double. The address has the target in its lowest bits, and above those the delay.
+/// Learning synapses of one type, by slot. A record is an address of 2 to 4 bytes, and then the weight and
+/// any own value as doubles. The address has the target in its lowest bits, and above those the delay.
 struct LearningSynapses {
   const SynapseTypeSpec* type = nullptr;
   std::byte* records = nullptr;
@@ -24,7 +24,9 @@ struct LearningSynapses {
   SynapseType row_type = 0;        ///< Only for the caller.
   bool lists_rows = false;         ///< For StdpBatch::taken_rows().
 
-  unsigned record_bytes() const { return address_bytes + sizeof(double); }
+  unsigned doubles = 1;  ///< The learned_doubles().
+
+  unsigned record_bytes() const { return address_bytes + doubles * sizeof(double); }
 };
 
 /// The rows that are still to be put into batches. None is empty, and the spikes of one row are neighbours,
@@ -86,8 +88,9 @@ struct StdpBatch {
   Array<RowSpike> rows;       ///< Only if it lists them.
   Array<std::int32_t> slots;  ///< The lowest bits of its first slot, less its first synapse's number.
   Array<std::int32_t> counts;
-  Array<double> two_steps;  ///< The bits of Arrival::previous and Arrival::step.
-  Array<double> gains;
+  Array<double> two_steps;                 ///< The bits of Arrival::previous and Arrival::step.
+  Array<double> gains;                     ///< The bits of Arrival::value.
+  std::vector<SourceTrace> source_traces;  ///< Only for a DeclaredRule: copies of Arrival::before.
 
   Array<std::uint8_t> row_marks;                         ///< By synapse: the lowest byte of its row's number.
   std::array<std::int32_t, 2 * capacity + slack> lines;  ///< An offset within each cache line of the records.

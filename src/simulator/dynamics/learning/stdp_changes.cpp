@@ -154,7 +154,7 @@ void change_by(StdpWork& work, const Synapse& synapse) {
 }  // namespace
 
 void change_batch(StdpWork& work) {
-  visit_learning(*work.batch->synapses.type, [&](const auto& synapse) { change_by(work, synapse); });
+  visit_pair_stdp(*work.batch->synapses.type, [&](const auto& synapse) { change_by(work, synapse); });
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE::stdp

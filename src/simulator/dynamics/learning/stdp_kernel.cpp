@@ -1,6 +1,6 @@
 #include "simulator/dynamics/learning/stdp_kernel.hpp"
 
-#include "simulator/dynamics/learning/stdp_work.hpp"
+#include "simulator/dynamics/learning/rule_changes.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -41,6 +41,8 @@ void StdpKernel::pass_oldest() {
   std::rotate(batches_.begin(), batches_.begin() + 1, batches_.begin() + held_--);
   work.batch = &batch;
   work.horizon = stdp_horizon(tau_plus_of(*batch.synapses.type), work.step_ms);
+  const std::optional<RuleState> declared = declared_state(*batch.synapses.type);
+  work.target_counting = declared ? declared->target : Counting::all;
   work.unfetched = std::span(batches_).first(held_);
   batch.fetch(batch.line_count);
   // The processor drops some of a burst of requests, so none may be left over. A small batch keeps the pace.
@@ -59,7 +61,12 @@ void StdpKernel::pass_oldest() {
     pairings_per_synapse_ /= batch.size;
   }
   set_pace(potentiation_fetches * pairings_per_synapse_ + depression_fetches);
-  change_weights(work);
+  if (declared) {
+    if (!rule_changes_) rule_changes_ = std::make_unique<RuleChanges>(work);
+    rule_changes_->change_weights({*declared, work.step_ms});
+  } else {
+    change_weights(work);
+  }
   take_(batch);
 }
 

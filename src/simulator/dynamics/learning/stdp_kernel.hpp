@@ -18,6 +18,7 @@ struct StdpDeliveries {
 };
 
 struct StdpWork;
+class RuleChanges;
 
 /// One for each worker. It holds its last batches back until it knows the next, whose records then come from
 /// memory while it computes.
@@ -41,6 +42,7 @@ class StdpKernel {
   void pass_oldest();
 
   std::unique_ptr<StdpWork> work_;
+  std::unique_ptr<RuleChanges> rule_changes_;  // from the first batch of a DeclaredRule on
   Take take_;
   WaitingRows waiting_;
   std::array<std::unique_ptr<StdpBatch>, 4> batches_;  // the held ones first, from the oldest

@@ -250,6 +250,11 @@ void look_up_batch(StdpWork& work) {
   for (std::size_t first = 0; first < EarlierSpikes::size; first += 4) look_at_earlier(work, first);
   for_open_targets([&](std::size_t target) { prefetch(&history.past[target]); });
   find_earlier_traces(work);
+  if (work.target_counting == Counting::nearest) {
+    // Just after a spike, a trace is at least 1.
+    for (std::size_t i = 0; i < size; i += lanes)
+      hn::Store(hn::Min(hn::Load(d, &work.traces[i]), hn::Set(d, 1)), d, &work.traces[i]);
+  }
   const std::size_t half = size / 2 / StdpWork::stride * StdpWork::stride;
   decay_traces(work, 0, half);
   for_open_targets([&](std::size_t target) {

@@ -255,15 +255,16 @@ using ReadStride = void (*)(StdpWork&, Stride&);
 /// Gives the batch's synapses their lanes.
 HWY_INLINE ReadStride choose_reader(StdpWork& work) {
 #if HWY_TARGET <= HWY_AVX3
-  if (list_row_vectors(work)) return read_row_vectors;
+  if (!is_declared(*work.batch->synapses.type) && list_row_vectors(work)) return read_row_vectors;
 #endif
   const StdpBatch& batch = *work.batch;
   work.row_vectors.size = 0;
   work.used_lanes = batch.size;
   constexpr std::size_t long_row = 8 * int_lanes;
   constexpr std::array by_address = {read_long_rows<2>, read_long_rows<3>, read_long_rows<4>};
-  return batch.size < long_row * batch.row_count ? read_any_rows
-                                                 : by_address[batch.synapses.address_bytes - 2];
+  return batch.size < long_row * batch.row_count || batch.synapses.doubles > 1
+             ? read_any_rows
+             : by_address[batch.synapses.address_bytes - 2];
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE::stdp

@@ -90,6 +90,7 @@ struct StdpWork {
   std::span<std::unique_ptr<StdpBatch>> unfetched = {};  ///< Batches that follow it.
   std::size_t lines_per_fetch = 16;
   Step horizon = 0;
+  Counting target_counting = Counting::all;
   std::uint32_t cached_first_target = 0;  ///< Of the block whose spikes were last asked for.
 
   RowVectors row_vectors = {};
@@ -116,7 +117,7 @@ struct StdpWork {
 
 /// Reads the records, and finds the traces and the pairings.
 void look_up(StdpWork& work);
-/// Potentiates, depresses, and writes the records.
+/// For pair STDP: potentiates, depresses, and writes the records. Other rules have RuleChanges.
 void change_weights(StdpWork& work);
 
 }  // namespace spikemux::sim

@@ -20,8 +20,10 @@ void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, Sourc
 
 /// A spike, with what the synapses of one type need of its source's trace.
 struct Arrival {
-  /// If they learn, it is the gain of their potentiations. Otherwise it is the release().
-  double value = 0;
+  union {
+    double value = 0;           ///< For pair STDP, the gain of the potentiations. Otherwise the release().
+    const SourceTrace* before;  ///< For a DeclaredRule: the trace that this spike has found.
+  };
   Step previous = 0;  ///< The source's spike before. It is `step` if nothing potentiates.
   Step step = 0;
 };
@@ -30,6 +32,13 @@ struct Arrival {
 std::map<SynapseType, NeuronRange> traced_sources(const Model& model);
 void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out);
 SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace);
+
+/// Whether the synapses of any projection keep a Learned::own.
+inline bool has_own_values(const Model& model) {
+  return std::ranges::any_of(model.projections, [&](const Projection& each) {
+    return initial_own(model.synapse_types[each.type]).has_value();
+  });
+}
 
 /// No learning synapse has a longer one.
 Step longest_learning_delay(const Model& model);
@@ -57,7 +66,9 @@ class TraceBatch {
     spikes_[size_++] = {&trace, std::exchange(trace.last_step, step), step};
   }
   /// Empties the batch. Returns an arrival for each of its spikes.
-  std::span<const Arrival> advance_all();
+  std::span<const Arrival> advance_all() { return advance_all(befores_); }
+  /// The same, with the room that Arrival::before points into. That is valid until it is given again.
+  std::span<const Arrival> advance_all(std::vector<SourceTrace>& befores);
 
  private:
   struct Passage {
@@ -82,6 +93,7 @@ class TraceBatch {
   std::vector<Run> runs_;
   std::vector<double> decays_;  // up to most_trace_decays for each spike
   std::vector<Arrival> arrivals_;
+  std::vector<SourceTrace> befores_;
 };
 
 /// The past spikes of some neurons, as incoming STDP synapses need them.
@@ -103,8 +115,8 @@ class SpikeHistory {
   void clear(std::uint32_t index);
   std::size_t bytes() const;
   /// bytes() and what save() writes, for one neuron that holds so many spikes.
-  static double predict_bytes(double spikes) { return 150 + 6 * spikes; }
-  static double predict_saved_bytes(double spikes) { return 11 + 2 * spikes; }
+  static double predict_bytes(const Model& model, double spikes);
+  static double predict_saved_bytes(const Model& model, double spikes);
 
   class Impl;
   const Impl& impl() const { return *impl_; }

@@ -76,7 +76,7 @@ void PulledTraces::pass_once(Worker worker, std::size_t section, const NumberedS
   TraceBatch& batch = workers_[worker].batch;
   for (const Spike spike : own) prefetch_trace(traces[spike.source - sources.first]);
   for (const Spike spike : own) batch.add(model, spike.step, traces[spike.source - sources.first]);
-  const std::span<const Arrival> arrivals = batch.advance_all();
+  const std::span<const Arrival> arrivals = batch.advance_all(passed.befores[spikes.exchange % 2]);
   passed.arrivals[spikes.exchange % 2].assign(arrivals.begin(), arrivals.end());
   passed.first_spikes[spikes.exchange % 2] = own.data();
   passed.exchange = spikes.exchange;

@@ -42,6 +42,7 @@ class PulledTraces {
     // By the exchange's last bit.
     std::array<const Spike*, 2> first_spikes{};
     std::array<std::vector<Arrival>, 2> arrivals;
+    std::array<std::vector<SourceTrace>, 2> befores;  ///< What those point to.
   };
   struct alignas(line_bytes) PerWorker {
     TraceBatch batch;

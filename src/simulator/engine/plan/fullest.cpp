@@ -103,9 +103,11 @@ Fullest find_fullest(const Model& model, const Placement& placement, double part
 double largest_learning_indegree(const Model& model) {
   std::map<std::uint64_t, double> changes;  // by target
   for (const Bundle& each : bundles_of(model)) {
-    if (!learns(model.synapse_types[model.projections[each.projection].type])) continue;
-    changes[each.targets.first] += each.synapses / each.targets.size;
-    changes[std::uint64_t{each.targets.first} + each.targets.size] -= each.synapses / each.targets.size;
+    const unsigned doubles = learned_doubles(model.synapse_types[model.projections[each.projection].type]);
+    if (doubles == 0) continue;
+    changes[each.targets.first] += doubles * each.synapses / each.targets.size;
+    changes[std::uint64_t{each.targets.first} + each.targets.size] -=
+        doubles * each.synapses / each.targets.size;
   }
   double indegree = 0, largest = 0;
   for (const auto& [target, change] : changes) largest = std::max(largest, indegree += change);

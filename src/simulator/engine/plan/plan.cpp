@@ -119,7 +119,7 @@ struct Census {
       }
       synapses += connections;
       by_port[port_of(projection.receptor)] += connections;
-      if (learns(model.synapse_types[projection.type])) learning += connections;
+      learning += connections * learned_doubles(model.synapse_types[projection.type]);
       if (projection.rule == Rule::from_file) from_files += connections;
       delay_steps += connections * mean_delay_steps(model, projection);
       const double items = connections * (grid.has_doubles(projection.type) ? parts_of_a_double : 1);
@@ -274,7 +274,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.neuron_bytes =
       NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons()), options.threads) +
       std::max(input_bytes(queued), ring_bytes) +
-      histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+      histories * SpikeHistory::predict_bytes(model, rate_hz * history_s);
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 
@@ -302,7 +302,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.weight_bytes = census.learning * sizeof(double);
   result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes(model) + stored_input + result.weight_bytes +
                             traces * SourceTraces::saved_bytes +
-                            histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
+                            histories * SpikeHistory::predict_saved_bytes(model, rate_hz * history_s);
 
   result.entries = firing_share * entries;
   result.entry_bytes = result.entries * bytes_per_entry(spikes_per_step, options.compression);

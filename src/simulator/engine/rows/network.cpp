@@ -26,7 +26,8 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       bounds_(bounds_by_type(model, row_types_)),
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
-      learning_onto_(share_.neurons().size()) {
+      learning_onto_(share_.neurons().size()),
+      owns_onto_(has_own_values(model) ? share_.neurons().size() : 0) {
   std::vector<StretchMeter> stretches(row_types_.size());
   placement_.block_size() > 1 ? build_blocks(workers, options, stretches)
                               : build_in_exchange(workers, options, stretches);
@@ -168,6 +169,8 @@ Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
     store.put_doubles({slots.data(), size}, batch.doubles);
     if (!learns(store.type())) return;
     for (const std::uint32_t nth : batch.targets) ++learning_onto_[targets.position(nth)];
+    if (store.learned_doubles() == 1) return;
+    for (const std::uint32_t nth : batch.targets) ++owns_onto_[targets.position(nth)];
   };
 
   RowFiler filer(model_, row_types_, targets.feeds);

@@ -57,6 +57,10 @@ class Network {
   }
   /// The number of learning synapses onto the neuron at a position.
   std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
+  /// The doubles that those keep: see learned_doubles().
+  std::uint32_t learned_onto(std::uint32_t position) const {
+    return learning_onto_[position] + (owns_onto_.empty() ? 0 : owns_onto_[position]);
+  }
   /// The rows of a type that `worker` is to look after, by ascending source within each block. All workers
   /// together see each row once.
   void for_own_rows(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
@@ -127,6 +131,7 @@ class Network {
   std::optional<InputGeometry> geometry_;
   std::vector<SynapseStore> stores_;
   std::vector<std::uint32_t> learning_onto_;
+  std::vector<std::uint32_t> owns_onto_;  // empty unless the model has_own_values()
   Digest digest_ = 0;
 };
 

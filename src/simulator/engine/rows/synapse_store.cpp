@@ -38,6 +38,10 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
               store_unaligned(addresses[i], at);
               store_unaligned<double>(first_weight(weights[i]), at + address_bytes);
             });
+    // All are equal, so sorting the records need not move them.
+    if (const std::optional<double> own = initial_own(type_)) {
+      for (const Slot slot : slots) own_after(learned(slot)[0]).value = *own;
+    }
   } else {
     scratch.resize(std::max(scratch.size(), slots.size()));
     format_.encode(weights, scratch.data());

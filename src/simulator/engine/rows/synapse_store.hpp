@@ -12,7 +12,7 @@
 namespace spikemux::sim {
 
 /// A synapse is a packed record; see RecordFormat. A weight that learns is a double that follows it, so that
-/// a short row is one cache miss.
+/// a short row is one cache miss. So is any Learned::own.
 class SynapseStore {
  public:
   /// `lists_types` is for an audit of rows that mix the model's types.
@@ -40,6 +40,7 @@ class SynapseStore {
 
   const RecordFormat& format() const { return format_; }
   std::size_t record_bytes() const { return record_bytes_; }
+  unsigned learned_doubles() const { return (record_bytes_ - format_.bytes) / sizeof(WeightInRecord); }
   std::byte* record(Slot slot) { return records_.data() + slot * record_bytes_; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
 
@@ -69,7 +70,7 @@ class SynapseStore {
   static constexpr std::size_t slack_bytes = 256;
 
   static std::size_t record_bytes(const SynapseTypeSpec& type, const RecordFormat& format) {
-    return format.bytes + (learns(type) ? sizeof(WeightInRecord) : 0);
+    return format.bytes + sim::learned_doubles(type) * sizeof(WeightInRecord);
   }
 
   const SynapseTypeSpec& type_;

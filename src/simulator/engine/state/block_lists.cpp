@@ -32,12 +32,12 @@ std::vector<std::uint32_t> BlockLists::lengths() {
   if (slices_ == all_slices) {
     for (std::uint32_t position = network_.share().position_of_block(block_);
          std::uint32_t & length : lengths)
-      length = network_.learning_onto(position++);
+      length = network_.learned_onto(position++);
   } else {
     stream_records([&](const auto& take) { list_runs(take); },
                    [counts = lengths.data()](const LearningRecords piece) {
 #pragma GCC unroll 4
-                     for (std::size_t i = 0; i < piece.size; ++i) ++counts[piece.target(i)];
+                     for (std::size_t i = 0; i < piece.size; ++i) counts[piece.target(i)] += piece.doubles;
                    });
   }
   return lengths;

@@ -27,9 +27,9 @@ class BlockLists {
                    [&, cursors = cursors_.data()](const LearningRecords piece) {
 #pragma GCC unroll 4
                      for (std::size_t i = 0; i < piece.size; ++i) {
-                       double* in_list = cursors[piece.target(i)]++;
+                       double*& in_list = cursors[piece.target(i)];
                        prefetch_to_write(in_list + list_lead);
-                       pair(piece.weight(i), *in_list);
+                       in_list = piece.pair_with(i, in_list, pair);
                      }
                    });
   }

@@ -13,6 +13,13 @@ namespace {
 constexpr double passes = 8;
 constexpr double always_in_one_pass = 1 << 17;
 
+std::uint64_t learning_synapses(const Network& network) {
+  std::uint64_t synapses = 0;
+  for (std::uint32_t position = 0; position < network.share().neurons().size(); ++position)
+    synapses += network.learning_onto(position);
+  return synapses;
+}
+
 /// The lists of the neurons with some consecutive indices, on all workers.
 class WeightLists {
  public:
@@ -20,13 +27,13 @@ class WeightLists {
       : network_(network),
         share_(network.share()),
         workers_(workers),
-        runs_(network, synapses_onto(0, share_.largest()), slices) {
-    const auto synapses = static_cast<double>(synapses_onto(0, share_.largest()));
-    if (synapses > 0) count(slices != all_slices);
+        runs_(network, learning_synapses(network), slices) {
+    const auto doubles = static_cast<double>(doubles_onto(0, share_.largest()));
+    if (doubles > 0) count(slices != all_slices);
     std::uint64_t longest = 0;
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
-      longest = std::max(longest, synapses_onto(index, index + 1));
-    const double budget = workers.size() * weight_list_bytes(synapses / workers.size()) / sizeof(double);
+      longest = std::max(longest, doubles_onto(index, index + 1));
+    const double budget = workers.size() * weight_list_bytes(doubles / workers.size()) / sizeof(double);
     const std::size_t size = static_cast<std::size_t>(budget) + longest;
     if (room.size() < size) room = LargeArray<double>(size + longest / 2);
     weights_ = std::span(room).first(size);
@@ -36,7 +43,7 @@ class WeightLists {
   bool next() {
     first_ += std::exchange(width_, 0);
     for (used_ = 0; first_ + width_ < share_.largest(); ++width_) {
-      const std::uint64_t more = synapses_onto(first_ + width_, first_ + width_ + 1);
+      const std::uint64_t more = doubles_onto(first_ + width_, first_ + width_ + 1);
       if (used_ + more > weights_.size()) break;
       used_ += more;
     }
@@ -67,9 +74,9 @@ class WeightLists {
                    };
                    const auto pair_at = [&](std::size_t i) {
                      const std::uint32_t position = piece.target(i);
-                     double* in_list = cursors[(position >> index_bits) * width + nth_of(position)]++;
+                     double*& in_list = cursors[(position >> index_bits) * width + nth_of(position)];
                      prefetch_to_write(in_list + line_bytes / sizeof(double));
-                     pair(piece.weight(i), *in_list);
+                     in_list = piece.pair_with(i, in_list, pair);
                    };
                    if (has_all) {
                      for (std::size_t i = 0; i < piece.size; ++i) pair_at(i);
@@ -95,18 +102,18 @@ class WeightLists {
     });
   }
 
-  std::uint64_t synapses_onto(std::uint32_t first_index, std::uint32_t end_index) const {
-    std::uint64_t synapses = 0;
+  std::uint64_t doubles_onto(std::uint32_t first_index, std::uint32_t end_index) const {
+    std::uint64_t doubles = 0;
     for (Worker worker = 0; worker < share_.workers(); ++worker) {
       const std::size_t end = std::min<std::size_t>(end_index, share_.of_worker(worker).size());
       for (std::uint32_t index = first_index; index < end; ++index)
-        synapses += length_at(share_.first_position(worker) + index);
+        doubles += length_at(share_.first_position(worker) + index);
     }
-    return synapses;
+    return doubles;
   }
 
   std::uint32_t length_at(std::uint32_t position) const {
-    return lengths_.empty() ? network_.learning_onto(position) : lengths_[position];
+    return lengths_.empty() ? network_.learned_onto(position) : lengths_[position];
   }
 
   /// Finds what the network does not know: where the readers of shared rows begin, and the lengths of slices.
@@ -119,7 +126,7 @@ class WeightLists {
       if (list >= lists) return;
       std::uint32_t* counts = earlier_[list].data();
       runs_.read(reader, 0, share_.largest(), [=](const LearningRecords piece) {
-        for (std::size_t i = 0; i < piece.size; ++i) ++counts[piece.target(i)];
+        for (std::size_t i = 0; i < piece.size; ++i) counts[piece.target(i)] += piece.doubles;
       });
     });
     for (Worker reader = 1; reader < lists; ++reader) {
@@ -211,14 +218,14 @@ void skip_learned_weights(Network& network, Workers& workers, const WeightList& 
 }
 
 std::uint64_t learned_weight_bytes(const Network& network) {
-  std::uint64_t synapses = 0;
+  std::uint64_t doubles = 0;
   for (std::uint32_t position = 0; position < network.share().neurons().size(); ++position)
-    synapses += network.learning_onto(position);
-  return synapses * sizeof(double);
+    doubles += network.learned_onto(position);
+  return doubles * sizeof(double);
 }
 
 std::vector<std::uint64_t> learned_bytes_by_slice(Network& network) {
-  const std::uint64_t synapses = learned_weight_bytes(network) / sizeof(double);
+  const std::uint64_t synapses = learning_synapses(network);
   if (synapses == 0) return {};
   std::vector<std::uint64_t> bytes = LearningRuns(network, synapses, all_slices).count_by_slice();
   for (std::uint64_t& each : bytes) each *= sizeof(double);

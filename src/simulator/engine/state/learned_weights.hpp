@@ -1,4 +1,5 @@
 // Learning weights, which lie by source in memory, as each target neuron's list, in connections_onto's order.
+// There, as in its record, a weight is followed by its synapse's Learned::own, if the rule has one.
 #pragma once
 
 #include <functional>

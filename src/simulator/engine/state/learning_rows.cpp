@@ -6,7 +6,7 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr SourceId window_size = RowReplayer::window;
+constexpr SourceId window_size = replay_window;
 constexpr double synapses_a_claim = 64.0 * window_size;
 constexpr std::size_t sources_at_once = 64;
 

@@ -64,17 +64,18 @@ std::vector<std::uint64_t> LearningRuns::count_by_slice() const {
       for (const Slices half : {even, ~even}) {
         for_each_stretch(half, part.sources, [&](SourceRange sources) {
           const auto [first, end] = part.index->slots_of(sources);
-          counts[slice_of(sources.first)] += end - first;
+          counts[slice_of(sources.first)] += (end - first) * network_.stores()[part.type].learned_doubles();
         });
       }
     }
   }
   if (!feed_parts_.empty()) return counts;
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
-    if (!learns(network_.stores()[type].type())) continue;
+    const std::uint64_t doubles = network_.stores()[type].learned_doubles();
+    if (doubles == 0) continue;
     for (Worker reader = 0; reader < (are_shared_ ? 1 : readers()); ++reader)
-      network_.exchange().for_each_row(reader, type,
-                                       [&](const Row& row) { counts[slice_of(row.source)] += row.count; });
+      network_.exchange().for_each_row(
+          reader, type, [&](const Row& row) { counts[slice_of(row.source)] += doubles * row.count; });
   }
   return counts;
 }

@@ -27,7 +27,7 @@ class LearningRuns {
   void read(Worker reader, std::uint32_t first, std::uint32_t width, const Visit& visit) {
     stream_records([&](const auto& take) { list_runs(reader, first, width, take); }, visit);
   }
-  /// The synapses of each slice.
+  /// The learned_doubles() of each slice.
   std::vector<std::uint64_t> count_by_slice() const;
 
  private:

@@ -56,12 +56,17 @@ OriginSynapses::OriginSynapses(const Model& branch, const std::function<bool(Sou
 void OriginSynapses::scale(SourceId neuron, std::span<double> learned) const {
   if (!scales_ || learned.empty()) return;
   std::vector<Connection> list = std::move(connections_onto(wiring_, {&neuron, 1}).front());
-  if (list.size() != learned.size()) throw FormatError("a neuron's stored weights do not fit the model");
+  std::vector<unsigned> doubles(apart_.synapse_types.size());
+  std::ranges::transform(apart_.synapse_types, doubles.begin(), learned_doubles);
+  std::size_t size = 0;
+  for (const Connection& each : list) size += doubles[each.type];
+  if (size != learned.size()) throw FormatError("a neuron's stored weights do not fit the model");
   std::ranges::stable_sort(list, {}, [&](const Connection& each) {
     return std::tuple(origin_.projections[each.type].type, each.port, each.source);
   });
-  for (std::size_t i = 0; i < list.size(); ++i) {
-    for (const Gain& gain : branch_.origin->scalings[list[i].type]) learned[i] = gain.times(learned[i]);
+  for (auto weight = learned.begin(); const Connection& each : list) {
+    for (const Gain& gain : branch_.origin->scalings[each.type]) *weight = gain.times(*weight);
+    weight += doubles[each.type];
   }
 }
 

@@ -17,6 +17,7 @@ struct LearningRecords {
       : size(end - first),
         bytes(store.record(first)),
         stride(store.record_bytes()),
+        doubles(store.learned_doubles()),
         target_mask_(store.format().target_of(~0U)),
         first_target_(first_target) {}
 
@@ -24,12 +25,21 @@ struct LearningRecords {
     return first_target_ + (load_unaligned<std::uint32_t>(bytes + i * stride) & target_mask_);
   }
   WeightInRecord& weight(std::size_t i) const {
-    return LearnedWeights{bytes + stride - sizeof(double), stride}[i];
+    return LearnedWeights{bytes + stride - doubles * sizeof(double), stride}[i];
+  }
+  /// Calls pair(in_store, in_list) for each of a record's doubles. Returns where they end in the list.
+  template <class Pair>
+  double* pair_with(std::size_t i, double* in_list, Pair pair) const {
+    pair(weight(i), *in_list);
+    if (doubles > 1) [[unlikely]]
+      pair(own_after(weight(i)), in_list[1]);
+    return in_list + doubles;
   }
 
   std::size_t size = 0;
   std::byte* bytes = nullptr;
   std::size_t stride = 0;
+  std::uint32_t doubles = 1;  ///< The learned_doubles().
 
  private:
   std::uint32_t target_mask_ = 0;

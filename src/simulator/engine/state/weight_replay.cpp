@@ -83,6 +83,9 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
     return workers.run([&](Worker worker) {
       rows.pass(worker, [&](const LearningRow& row) {
         for (std::size_t i = 0; i < row.targets.size(); ++i) row.weights[i].value = (*common)[row.type];
+        if (const std::optional<double> own = initial_own(model.synapse_types[row.type])) {
+          for (std::size_t i = 0; i < row.targets.size(); ++i) own_after(row.weights[i]).value = *own;
+        }
       });
     });
   }
@@ -91,12 +94,16 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
   const Wiring wiring(
       model, [&](SourceId target) { return network.placement().rank_of(target) == rank; },
       [&](SynapseType type) { return learns(model.synapse_types[type]); });
+  std::vector<std::optional<double>> owns(model.synapse_types.size());
+  std::ranges::transform(model.synapse_types, owns.begin(), initial_own);
   write_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     if (weights.empty()) return;
     const auto lists =
         connections_onto(wiring, network.share().neurons().subspan(position_of(network, worker, index), 1));
-    std::ranges::transform(stored_order(lists.front()), weights.begin(),
-                           [&](std::size_t i) { return lists.front()[i].weight; });
+    for (auto next = weights.begin(); const std::size_t i : stored_order(lists.front())) {
+      *next++ = lists.front()[i].weight;
+      if (const std::optional<double> own = owns[lists.front()[i].type]) *next++ = *own;
+    }
   });
 }
 

@@ -51,9 +51,15 @@ class StoredWeights {
   void fill(std::span<const SourceId> targets, ConnectionLists& lists) const {
     std::vector<OtherSynapses> others(targets.size());
     others_.draw(targets, Detail::sources, [&](const ConnectionBatch& batch) {
+      const unsigned doubles = learned_doubles(model_.synapse_types[batch.type]);
       for (std::size_t i = 0; i < batch.targets.size(); ++i)
-        ++others[batch.targets[i]][batch.type < type_ ? 0 : 1][slice_of(batch.sources[i])];
+        others[batch.targets[i]][batch.type < type_ ? 0 : 1][slice_of(batch.sources[i])] += doubles;
     });
+    const double own = initial_own(model_.synapse_types[type_]).value_or(0);
+    std::vector<std::vector<Learned>> learned(lists.size());
+    for (std::size_t nth = 0; nth < lists.size(); ++nth) {
+      for (const Connection& each : lists[nth]) learned[nth].push_back({each.weight, own});
+    }
     std::vector<std::vector<std::size_t>> orders;
     if (stages_.back().past.base != nullptr) {
       for (const std::vector<Connection>& list : lists) orders.push_back(stored_order(list));
@@ -65,10 +71,14 @@ class StoredWeights {
         Bytes item;
         stage.past.base->read(targets[nth], item);
         const StoredNeuron stored(model_, targets[nth], item);
-        load_weights(stored, stage.past.stored, targets[nth], others[nth], orders[nth], lists[nth]);
+        load_weights(stored, stage.past.stored, targets[nth], others[nth], orders[nth], lists[nth],
+                     learned[nth]);
         if (replayed) replayed->load(nth, stored.history);
       }
-      if (replayed) replay(stage, *replayed, lists);
+      if (replayed) replay(stage, *replayed, lists, learned);
+    }
+    for (std::size_t nth = 0; nth < lists.size(); ++nth) {
+      for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = learned[nth][i].weight;
     }
   }
 
@@ -78,7 +88,7 @@ class StoredWeights {
     const SpikeTrains* spikes = nullptr;  // null if there is nothing to replay
     std::optional<ReplaySources> sources = {};
   };
-  /// A target's synapses of the learning types before this one and of those after it, by slice.
+  /// A target's learned_doubles() of the types before this one and of those after it, by slice.
   using OtherSynapses = std::array<std::array<std::size_t, slice_count>, 2>;
 
   void load_sources(Stage& stage) const {
@@ -94,7 +104,8 @@ class StoredWeights {
   }
 
   void load_weights(const StoredNeuron& stored, Slices slices, SourceId target, const OtherSynapses& others,
-                    std::vector<std::size_t> order, std::vector<Connection>& list) const {
+                    std::vector<std::size_t> order, const std::vector<Connection>& list,
+                    std::span<Learned> learned) const {
     std::erase_if(order, [&](std::size_t i) { return !is_in(slices, list[i].source); });
     std::size_t before = 0;
     std::size_t after = 0;
@@ -102,19 +113,25 @@ class StoredWeights {
       before += others[0][std::countr_zero(rest)];
       after += others[1][std::countr_zero(rest)];
     }
-    std::vector<double> weights(before + order.size() + after);
+    const unsigned doubles = learned_doubles(model_.synapse_types[type_]);
+    std::vector<double> weights(before + doubles * order.size() + after);
     stored.copy_weights(weights);
     if (origin_) origin_->scale(target, weights);
-    for (const std::size_t i : order) list[i].weight = weights[before++];
+    for (const std::size_t i : order) {
+      learned[i].weight = weights[before++];
+      if (doubles > 1) learned[i].own = weights[before++];
+    }
   }
 
-  void replay(const Stage& stage, ReplayTargets& targets, ConnectionLists& lists) const {
+  void replay(const Stage& stage, ReplayTargets& targets, const ConnectionLists& lists,
+              std::span<std::vector<Learned>> learned) const {
     targets.take(0, {}, *stage.spikes);
     RowReplayer replayer(model_, stage.sources.value(), targets, *stage.spikes);
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
-      for (Connection& each : lists[nth]) {
+      for (std::size_t i = 0; i < lists[nth].size(); ++i) {
+        const Connection& each = lists[nth][i];
         if (is_in(stage.past.needed, each.source))
-          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&each.weight}});
+          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&learned[nth][i]}});
       }
     }
     replayer.finish();

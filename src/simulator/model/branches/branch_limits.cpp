@@ -96,21 +96,23 @@ class BranchLimits {
       return std::ranges::any_of(changes_, reaches_a_copy) ? Objection()
                                                            : no_effect_since("no projection has this type");
     }
-    if (change.key == "params.Kplus")
+    const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
+    const std::string parameter = change.key.substr(change.key.find('.') + 1);
+    const SynapseRole role = role_of(type.model, parameter);
+    if (role == SynapseRole::initial && learns(type))
       return {"that initial value would pair with spikes that the origin may have forgotten"};
-    if (std::holds_alternative<TsodyksSynapse>(branch_.synapse_types[*change.now].model) &&
-        (change.key == "params.u" || change.key == "params.x" || change.key == "params.y"))
+    if (role == SynapseRole::initial && std::holds_alternative<TsodyksSynapse>(type.model))
       return {"a tsodyks_synapse goes on with the origin's u, x and y"};
-    if (change.key != "params.tau_plus") return {};
+    if (role != SynapseRole::sets_horizon) return {};
     const auto horizon_in = [&](const Model& model) {
       return kept_horizon(model, model.synapse_types[*change.now]);
     };
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
     return {fmt::format(
-        "a longer tau_plus needs spikes that the origin has forgotten, since it keeps them for only {:.10g} "
-        "ms after a source's last one; warm up with the longest tau_plus, or give it as "
+        "a longer {0} needs spikes that the origin has forgotten, since it keeps them for only {1:.10g} "
+        "ms after a source's last one; warm up with the longest {0}, or give it as "
         "simulation.longest_tau_plus",
-        horizon_in(origin_) * origin_.step_ms)};
+        parameter, horizon_in(origin_) * origin_.step_ms)};
   }
 
   Objection of_population(const Change& change) const {
@@ -120,6 +122,11 @@ class BranchLimits {
     };
     if (change.key == "params.tau_minus" && std::ranges::none_of(branch_.projections, learns_onto_it))
       return no_effect_since("no learning synapse ends on this population");
+    const auto reads_it = [&](const Projection& each) {
+      return learns_onto_it(each) && reads_slow_trace(branch_.synapse_types[each.type]);
+    };
+    if (change.key == "params.tau_minus_triplet" && std::ranges::none_of(branch_.projections, reads_it))
+      return no_effect_since("no stdp_triplet_synapse ends on this population");
     return {};
   }
 

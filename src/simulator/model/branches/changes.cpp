@@ -105,10 +105,6 @@ struct Parameter {
   }
 };
 
-bool is_initial_value_of_synapses(std::string_view name) {
-  return name == "u" || name == "x" || name == "y" || name == "Kplus";
-}
-
 /// A type's new value also reaches its copies.
 void add_synapse_types(const Model& origin, const Model& branch, const Documents& documents,
                        std::vector<Change>& changes) {
@@ -116,7 +112,7 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
     const SynapseTypeSpec& now = branch.synapse_types[type];
     for_each_parameter(now.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
       const Parameter parameter = {"synapse_type", type, type - 1,
-                                   now.name,       name, is_initial_value_of_synapses(name)};
+                                   now.name,       name, role_of(now.model, name) == SynapseRole::initial};
       const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
       if (before != value || parameter.is_asked_for(documents))
         changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
@@ -187,7 +183,11 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
 }
 
 bool is_initial_value(const Model& model, std::string_view kind, std::size_t at, std::string_view name) {
-  if (kind == "synapse_type") return is_initial_value_of_synapses(name);
+  if (kind == "synapse_type") {
+    const std::size_t type = at + 1;  // The built-in one has no section.
+    return type < model.synapse_types.size() &&
+           role_of(model.synapse_types[type].model, name) == SynapseRole::initial;
+  }
   return kind == "population" && at < model.populations.size() &&
          std::ranges::any_of(model.populations[at].model->parameters, [&](const NeuronParameter& each) {
            return each.is_initial && each.name == name;

@@ -77,8 +77,13 @@ class Digester {
   }
   void add(SetWeights::Ids ids) { (*this)(ids.first, ids.last); }
   void add(const SynapseTypeSpec& type) {
-    constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
-    add(type.model.index());
+    // Up to release 0.8.2, a model and its first five parameters went by their positions.
+    constexpr std::array<std::string_view, 6> numbered = {"static_synapse",      "tsodyks2_synapse",
+                                                          "stdp_pl_synapse_hom", "tsodyks_synapse",
+                                                          "stdp_synapse",        "stdp_synapse_hom"};
+    const std::size_t number = std::ranges::find(numbered, name_of(type.model)) - numbered.begin();
+    const std::size_t released_parameters = number < numbered.size() ? 5 : 0;
+    number < numbered.size() ? add(number) : add(name_of(type.model));
     std::size_t position = 0;
     for_each_parameter(type.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
       if (position++ < released_parameters) return add(value);

@@ -27,8 +27,10 @@ SynapseModel read_model(const Field& name) {
 }
 
 void refuse_misplaced(const Table& params) {
-  constexpr Named<std::string_view> places[] = {
-      {"weight", "the projection"}, {"delay", "the projection"}, {"tau_minus", "the target population"}};
+  constexpr Named<std::string_view> places[] = {{"weight", "the projection"},
+                                                {"delay", "the projection"},
+                                                {"tau_minus", "the target population"},
+                                                {"tau_minus_triplet", "the target population"}};
   for (const auto& [key, place] : places) {
     if (const auto field = params.find(key)) {
       field->refuse(fmt::format("{} belongs to {}, not to the synapse type", key, place));

@@ -1,0 +1,79 @@
+# One interface for learning rules
+
+## The problem
+
+Up to 0.8.2, a rule was two hooks in a fixed kernel, `raised` and `lowered`. They assumed one weight and one trace on each side, and pairing was written three times.
+Of NEST's rules that keep a network stable, none fitted: Vogels' rule potentiates at the source's spike too, the triplet rule has two more traces, the nearest-neighbour rules
+count other spikes, and one of them has a trace in each synapse.
+
+## The design
+
+`synapses/learning_rule.hpp` has the words. A rule is one struct of plain scalar C++, with its parameters, a `RuleState` and two handlers. The handlers get traces that have
+already decayed, so a rule has no exponential, no search and no vector code. Vogels' rule takes 40 lines.
+
+| State | What a rule can declare | Where it lies |
+| --- | --- | --- |
+| Synapse | The weight, and one more double | In the record and in the stored list, behind the weight |
+| Source | One or two traces, which count all spikes or the nearest | `SourceTrace`, which had room for both |
+| Target | The trace with `tau_minus`, for all spikes or the nearest; the one with `tau_minus_triplet` | `SpikeHistory`, and `SlowTraces` beside it |
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Who finds the target's spikes? | `StdpKernel`'s look-up, unchanged. Only its last pass differs. | A scalar loop for each synapse. [Such kernels](stdp-kernel.md) took 31 to 40 ns, so 1.5 times would be out of reach. |
+| How are handlers called? | On columns of 128 synapses, in `RuleColumns`. The compiler makes vectors of the loop. | Templates on Highway's vectors, inlined into the kernel. Each rule would compile the kernel and the replay again, and equations that are evaluated at run time could not use it. |
+| How do two source traces reach the kernel? | `Arrival` holds a pointer to a copy, in place of its one number. | 24 bytes for every `Arrival`, which today's rules would pay for in the pool. Two floats, which would fix a lower precision into all records. |
+| The triplet rule reads the target's slow trace at past spikes. | One double for each kept spike, and the newest nine in one array for each round. | Working it out from the steps: the history has gaps, and a branch may change the time constant. |
+| Spikes past the horizon | One call with traces of 0 stands for all. | No call. A weight beyond `Wmax` must come back, and two rules ask whether the target has fired at all. A call for each: histories forget them, differently on each layout. But they always keep the last one before any step that can be asked about. |
+| `stdp_nn_pre_centered_synapse`'s trace | A double in each synapse | Deriving it from the source's recent spikes, which nobody keeps. Dopamine needs the double anyway. |
+
+`stdp_synapse` and `stdp_pl_synapse_hom` keep their `WeightRule`. Their power shares an exponential with the trace, so handlers would change their bits.
+
+A model's digest has a new rule's name, and those parameters that are not at their defaults. The six older models keep their numbers, from a fixed table of names.
+`tau_minus_triplet` enters a digest only where it is not 110 ms.
+
+## Checks
+
+- `tests/data/pynest/learning_rules.py` prints what NEST 3.11 prints, for two sets of parameters of each rule.
+- Twenty random networks had all five rules at once, for 3 s, with weights and time constants set in between. They gave NEST's 216,595 spikes, and no weight differed by more than 6e-10.
+- Five older learning and plastic models gave 0.8.2's digests of the model, the record and the weights, also when 0.8.2 had begun the run.
+
+## The cost
+
+`cortex_62k_stdp` with an eighth of its neurons and all excitatory synapses learning, for 800 ms on two workers of an EPYC with AVX-512. Learning rates of 1e-9 gave all rules the same spikes.
+The figures are core-ns for a delivery, a fifth of which are static: the median and range of three turns. The machine had a load of 40, so trust only the large differences.
+
+| Rule | Delivery | Ratio | Replay |
+| --- | ---: | ---: | ---: |
+| `stdp_pl_synapse_hom`, 0.8.2 | 5.3 (5.1–6.6) | | 5.2 (5.1–5.5) |
+| `stdp_pl_synapse_hom` | 5.0 (5.0–7.1) | 1 | 5.6 (5.6–5.9) |
+| `vogels_sprekeler_synapse` | 8.4 (8.4–9.2) | 1.7 | 17 (16–18) |
+| `stdp_triplet_synapse` | 8.7 (7.4–11.0) | 1.7 | 19 (18–22) |
+| `stdp_nn_symm_synapse` | 8.8 (8.4–10.4) | 1.8 | 18 (18–21) |
+| `stdp_nn_restr_synapse` | 15 (13–17) | 2.9 | 29 (26–30) |
+| `stdp_nn_pre_centered_synapse` | 17 (13–17) | 3.4 | 23 (20–26) |
+
+The target of 1.5 times is not met yet. Nothing was tuned. These are left:
+
+- Declared rules do without the row vectors of AVX-512, and copy each weight into a column and back.
+- The last two rules branch on `has_paired`, which probably keeps their loops scalar. Exponents other than 0 and 1 call the scalar `pow`.
+- The replay's lanes are structs, and take branches for each synapse. It needs about twice the time of the delivery, so `replay_time()` says that for these models, and `--weights-every auto` stores slices sooner.
+
+## What comes next
+
+**Dopamine.** Add `at_modulator_spike` and a list of the modulator's spikes, which each process keeps whole. Its eligibility trace is `Learned::own`. The concentration depends only on the modulator, so keep it
+with that list, as `SlowTraces` does for a target.
+- The weight changes between events. So each handler needs the time since the synapse's last event, and the three loops must merge a third stream. The integral of c·n between two events has a closed form.
+- NEST clips the weight at each of its visits. While c keeps its sign, and n − b too, the weight is monotonic, and one clip at the end is equal. n − b changes sign at most once between two modulator spikes, at a time that all synapses share: make that an event too.
+- A weight is then current only after a catch-up. Exports, samplers, scripts and digests need one that changes no later bit, so compute it into a copy.
+- Past the horizon a target's spikes add nothing to c, so histories can be trimmed as now. The modulator's list must reach back to the oldest last spike of any source, and belongs in checkpoints.
+
+**Normalisation.** Sum each target's weights with the exact sums of `base`, so that no layout matters, after `deliver_all()` at a boundary like a `weight_sampler`'s. `LearningRows::pass` visits them by row.
+- A synapse has not yet seen the target's spikes since its source's last. Scaling what is stored is what a NEST script does, so define it that way.
+- Store each round's factor with the target's history. In a replay it is a further event in the target's `Gap`s, but without the delay. Both `lanes.cpp` and `RuleReplayer` need it, unless such models replay only through the second.
+- Trim the factors by the oldest stored slice, not by the horizon.
+
+**`weight_recorder`.** It records at each delivery, not at fixed steps, so it fits the spike record better than `SampleFrames`. `Transmitter::pass_on` has the rows if `lists_rows` is set, as for the audit,
+and the double weight is in the record at that moment. Set that only for recorded types. Late rows pass after their interval, so a save must first deliver all, and events need sorting by step, source and target. A replay must record nothing.
+
+**Users' equations.** Add one alternative to `SynapseModel` whose `state()` comes from the equations, and evaluate them in `RuleColumns`' two calls; the reference passes columns of one.
+`learned_doubles()` is 1 or 2 today. The lists and exports go by its value, but `own_after` and `take_rows` would need a loop and more sizes. More than two source traces need a larger `SourceTrace` for such types alone.

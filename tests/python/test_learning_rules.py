@@ -1,0 +1,119 @@
+"""The declared learning rules, through the program's commands. tests/data/pynest has NEST's results."""
+
+import numpy as np
+import pytest
+import spikemux
+
+RULES = {
+    "vogels_sprekeler_synapse": "eta = 0.1, Wmax = 100.0, tau = 3.0",
+    "stdp_triplet_synapse": "Aplus_triplet = 0.1, tau_plus = 3.0",
+    "stdp_nn_symm_synapse": "tau_plus = 3.0",
+    "stdp_nn_restr_synapse": "tau_plus = 3.0",
+    "stdp_nn_pre_centered_synapse": "tau_plus = 3.0, Kplus = 2.0",
+}
+NETWORK = """
+[simulation]
+duration_ms = 400.0
+[[population]]
+name = "cells"
+size = 60
+model = "iaf_psc_exp"
+[[stimulus]]
+model = "poisson_generator"
+target = "cells"
+rate = 2000.0
+weight = 100.0
+"""
+PROJECTION = """
+[[synapse_type]]
+name = "{rule}"
+model = "{rule}"
+params = {{ {parameters} }}
+[[projection]]
+source = "cells"
+target = "cells"
+rule = "fixed_indegree"
+indegree = 10
+synapse_type = "{rule}"
+weight = {{ distribution = "uniform", min = 5.0, max = 25.0 }}
+delay = {{ distribution = "uniform", min = 1.0, max = 5.0 }}
+"""
+OPTIONS = {"progress": False, "checkpoint_every": 20, "weights_every": "4checkpoints"}
+
+
+def write_model(path, rules=RULES):
+    path.write_text(NETWORK + "".join(PROJECTION.format(rule=each, parameters=RULES[each]) for each in rules))
+    return path
+
+
+def weights(run):
+    return np.array([run.weights(rule)["weight"] for rule in RULES])
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    return write_model(tmp_path_factory.mktemp("rules") / "model.toml")
+
+
+@pytest.fixture(scope="module")
+def whole(model):
+    return spikemux.run(model, model.with_name("whole"), progress=False)
+
+
+@pytest.fixture(scope="module")
+def origin(model):
+    return spikemux.run(model, model.with_name("origin"), duration=210, processes=2, **OPTIONS)
+
+
+def test_a_resumed_run_has_the_references_spikes_and_weights(model, whole, tmp_path):
+    spikemux.run(model, tmp_path / "run", duration=130, processes=3, **OPTIONS)
+    run = spikemux.resume(tmp_path / "run", duration=400, processes=2, threads=2, progress=False)
+    reference = spikemux.reference(model, tmp_path / "reference")
+    assert len(run.spikes()) > 200
+    assert spikemux.compare(run, reference) and spikemux.verify(run)
+    assert run.report()["weights_digest"] == reference.report()["weights_digest"]
+    assert np.array_equal(weights(run), weights(whole))
+
+
+def test_a_branch_without_changes_goes_on_as_the_run_does(origin, whole, tmp_path):
+    branch = spikemux.branch(origin, tmp_path / "branch", duration=400, **OPTIONS)
+    assert np.array_equal(weights(branch), weights(whole))
+    assert (weights(branch) != weights(origin)).mean(axis=1).min() > 0.5
+
+
+def test_a_gain_scales_only_its_own_weights(origin, tmp_path):
+    """The learning rates are 0 in the branch, so only the gain acts."""
+    rule = "stdp_nn_pre_centered_synapse"
+    changes = {"projection.4.gain": 0.5, f"synapse_type.{rule}.params.lambda": 0}
+    branch = spikemux.branch(origin, tmp_path / "branch", duration=220, set=changes, **OPTIONS)
+    assert branch.weights(rule)["weight"] == pytest.approx(origin.weights(rule)["weight"] / 2, rel=1e-12)
+
+
+def test_a_branch_takes_a_new_tau_minus_triplet(origin, whole, tmp_path):
+    changes = {"population.cells.params.tau_minus_triplet": 10}
+    branch = spikemux.branch(origin, tmp_path / "branch", duration=400, set=changes, **OPTIONS)
+    means = [each.weights("stdp_triplet_synapse")["weight"].mean() for each in (branch, whole)]
+    assert means[0] < means[1]
+
+
+@pytest.mark.parametrize(
+    "key, message",
+    [
+        ("vogels_sprekeler_synapse.params.tau", "a longer tau needs spikes that the origin has forgotten"),
+        ("stdp_triplet_synapse.params.tau_plus", "a longer tau_plus needs spikes"),
+        ("stdp_triplet_synapse.params.Kplus_triplet", "that initial value"),
+        ("stdp_nn_pre_centered_synapse.params.Kplus", "that initial value"),
+    ],
+)
+def test_a_branch_refuses_what_needs_forgotten_spikes(key, message, origin, tmp_path):
+    with pytest.raises(spikemux.InputError, match=message):
+        spikemux.branch(origin, tmp_path / "branch", duration=400, set={f"synapse_type.{key}": 9})
+
+
+@pytest.mark.parametrize("rule, size", [("stdp_triplet_synapse", 8), ("stdp_nn_pre_centered_synapse", 16)])
+def test_forecasts_count_all_that_a_synapse_keeps(rule, size, tmp_path):
+    model = write_model(tmp_path / "model.toml", [rule])
+    assert spikemux.plan(model, processes=2, threads=1)["weight_bytes"] == 300 * size
+    assert (
+        spikemux.rehearse(model, processes=2, threads=1, rate=20)["rehearsal"]["weight_bytes"] == 300 * size
+    )
