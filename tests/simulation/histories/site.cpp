@@ -215,19 +215,11 @@ void Site::finish_on_the_holders_disks(std::uint64_t script) {
   Job job{.boxes = holders(), .command = {.accepts_lost_steps = is_loss_pending_, .script = script}};
   if (job.boxes.empty()) job.boxes = {&add_box()};
   if (std::ranges::none_of(job.boxes, &Box::names_a_witness)) job.command.witness = addresses[0];
-  for (std::size_t tries = 0;; ++tries) {
-    job.plan = &draw_plan(job.boxes);
-    launch(job);
-    await("the last job's end", [&] { return job.has_ended(); });
-    if (job.leader().exit_status == 0) return;
-    const std::string& failure = job.leader().failure;
-    const auto advice = std::ranges::find_if(addresses, [&](const char* address) {
-      return failure.find(fmt::format("to {}; give that as --witness", address)) != std::string::npos;
-    });
-    if (advice == addresses.end() || tries == addresses.size())
-      return timeline_.fail("resume: the disks that hold the run cannot finish it: " + failure);
-    job.command.witness = *advice;
-  }
+  job.plan = &draw_plan(job.boxes);
+  launch(job);
+  await("the last job's end", [&] { return job.has_ended(); });
+  if (job.leader().exit_status != 0)
+    timeline_.fail("resume: the disks that hold the run cannot finish it: " + job.leader().failure);
 }
 
 void Site::on_exit(const Process& process) {
@@ -255,7 +247,7 @@ void Site::on_swap(Process& process, const std::string& address, ByteView conten
   if (record.saved.epoch != record.epoch || record.epoch <= holding_epoch_) return;
   holding_epoch_ = record.epoch;
   holding_machines_ = &process.machines();
-  is_loss_pending_ = false;
+  is_loss_pending_ = has_word;  // until its marks are written
 }
 
 }  // namespace spikemux::simulation

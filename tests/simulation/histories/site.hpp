@@ -63,7 +63,7 @@ class Site {
   Boxes holders();
   /// And waits until the witness is there, and no swap is on its way.
   void end_everything();
-  /// Whatever the others have done to them, these must be enough. The user follows a witness that has moved.
+  /// Whatever the others have done to them, these must be enough.
   void finish_on_the_holders_disks(std::uint64_t script = 0);
 
   const Model& model() const { return model_; }
