@@ -14,6 +14,7 @@ from collections import Counter
 from fnmatch import fnmatch
 
 from lab import MOCKS, until
+from witnesses import copy_records
 
 READS = ("open", "stat", "read", "list")
 RESULTS = ("state", "last_step", "record_digest", "sample_digest", "weights_digest", "earlier_results")
@@ -22,7 +23,7 @@ OF_EACH_TRY = {"run", "checksum", "revision", "folder", "joined", "meetings", "e
 
 
 class Sweep:
-    """All files that matter lie in `lab.path / "disk"`, which each try finds as it is now.
+    """All files that matter lie in `lab.path / "disk"`, which each try finds as it is now, like the witness.
 
     `words` are a reader's, unless they write the run in `folder`. With a `cluster`, its machines put their
     number for `{}`, and the fault is on the machine `faulty`.
@@ -44,6 +45,9 @@ class Sweep:
         self.before = lab.path / "before"
         shutil.rmtree(self.before, ignore_errors=True)
         shutil.copytree(self.disk, self.before)
+        self.witness_before = lab.path / "witness-before"
+        shutil.rmtree(self.witness_before, ignore_errors=True)
+        copy_records(lab.path, self.witness_before)
         self.saved = self._saved_step()
         self.statuses, self.right, _ = self._give(self._arm("none", 1, 0, 0))
         # Drafts and epochs have other names each time.
@@ -100,6 +104,7 @@ class Sweep:
         if self.folders:
             shutil.rmtree(self.disk)
             shutil.copytree(self.before, self.disk)
+            copy_records(self.witness_before, self.lab.path)
 
     def _saved_step(self):
         marks = [mark for folder in self.folders for mark in (self.lab.path / folder).glob("record/saved*")]

@@ -150,6 +150,12 @@ def test_three_machines_outlast_any_failed_call(lab, command, make, draw):
     command(lab, *["disk/run{}"] * bool(make), cluster=cluster, faulty=draw.randrange(3)).fail_drawn(draw, 8)
 
 
+def test_a_failed_call_on_the_witness_only_costs_time(lab, disk):
+    (disk / "witness").mkdir()
+    sweep = resuming(lab, plain(lab, "--witness", "disk/witness", "--checkpoint-every", "never"))
+    sweep.fail_each("witness/*", calls=["*"], may_stop=False)
+
+
 def test_a_spell_of_failed_reads_cuts_no_log(lab):
     sweep = resuming(lab, kept(lab))
     sweep.spell_of = "read */changes.log*"

@@ -19,6 +19,14 @@ def records_in(folder):
     return [*folder.glob("spikemux-witness-*")]
 
 
+def copy_records(source, target):
+    """In place of those that are there."""
+    for record in records_in(target):
+        shutil.rmtree(record)
+    for record in records_in(source):
+        shutil.copytree(record, target / record.name)
+
+
 def refusal(runs):
     """The first one's log. All must end with status 2, and none may go on."""
     until(lambda: runs[0].process.poll() is not None or re.search("going on from|recomputing", runs[0].log))
