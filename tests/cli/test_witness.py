@@ -246,6 +246,15 @@ def test_a_witness_that_hangs_lets_a_single_process_exit(lab, monkeypatch):
     lab.finish("--progress-timeout", 3600)
 
 
+@needs_gates
+def test_a_folder_that_hangs_while_it_is_tried_lets_the_first_machine_exit(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    with Gates(lab, monkeypatch).closed("remove", ".spikemux-probe-") as wait_until_held:
+        runs = [cluster.run(each, "--progress-timeout", 3) for each in cluster.all]
+        wait_until_held()
+        assert ends(runs) == [3, 3]
+
+
 def test_a_restarted_rank_cannot_win_the_run_back(lab):
     """The copy's command has taken the run while the first slept."""
     run = lab.start_endless(1, "--witness", folder_for_witness(lab))

@@ -120,7 +120,9 @@ def three_lost_disks(client: Client) -> Claims:
     for folder in ("run0", "run2", "run3"):
         shutil.rmtree(client.root / folder)
     client.renew_secret()
-    commands = client.do_everywhere("resume run{} --duration 300 --audit", 4)
+    refused = client.do_everywhere("resume run{} --duration 300 --audit", 4)
+    yield Claim("no saved step is given up unasked", [command.status for command in refused], [2] * 4)
+    commands = client.do_everywhere("resume run{} --duration 300 --audit --accept-lost-steps", 4)
     yield Claim("the run says what is lost", "".join(command.words for command in commands), LOSS)
     yield from client.is_right("run0", 300)
 

@@ -57,7 +57,8 @@ def test_two_histories_stay_apart_even_if_one_loses_its_log(duration, is_script_
             shutil.rmtree(runs[index])
         if len(given_up) > 1:
             machines.renew_secret()
-        assert [each.returncode for each in resume(machines, [0, 1, 2], 140)] == [0] * 3
+        word = [LOST_STEPS] * (2 in given_up)  # The witness names the history that has gone on last.
+        assert [each.returncode for each in resume(machines, [0, 1, 2], 140, *word)] == [0] * 3
     assert_equals_reference(runs[0], "--duration", "140")
 
 
