@@ -59,9 +59,8 @@ def _evict_across_cuts(client: Client, count: int, cuts: list[list[int]]) -> Cla
         for box in minority:
             box.wake()
         for box in minority:
-            yield Claim(
-                "and leaves when the cut heals", box.command.finish().words, re.compile("was evicted")
-            )
+            told = re.compile("was evicted|has gone on without these processes")  # The witness may be first.
+            yield Claim("and leaves when the cut heals", box.command.finish().words, told)
         _save_again(client, boxes)
     boxes[0].command.process.terminate()
     yield Claim("a signal stops the others", [box.command.status for box in boxes], [3, 3])
