@@ -250,6 +250,7 @@ Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail) {
   Site site(timeline);
   constexpr std::array plots{break_off_moves, part_two_scripts, wake_on_the_same_disks,
                              lack_disks_without_a_witness};
+  if (seed % 16 == 13) return site.play([&] { finish_an_interrupted_save(timeline, site); });
   if (seed % 8 >= 4) return site.play([&] { plots[seed % 8 - 4](timeline, site); });
   History history(timeline, site);
   return site.play([&] { history.plot(); });

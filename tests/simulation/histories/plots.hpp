@@ -9,6 +9,9 @@ namespace spikemux::simulation {
 void part_two_scripts(Timeline& timeline, Site& site);
 /// A run and its image take turns to move the witness, and often die between two of the swaps.
 void break_off_moves(Timeline& timeline, Site& site);
+/// One job sleeps in a save, and the next before it removes that. The first wakes, and a third finds it
+/// whole.
+void finish_an_interrupted_save(Timeline& timeline, Site& site);
 /// Jobs follow each other on the same disks. Each falls asleep in a call, and wakes beside a later one.
 void wake_on_the_same_disks(Timeline& timeline, Site& site);
 /// A start needs the user's word exactly if it lacks a disk.

@@ -157,8 +157,10 @@ void Site::wake_all() {
 }
 
 void Site::wake_one_job() {
-  if (sleepers_.empty()) return;
-  const Machines& machines = chance_.pick(sleepers_)->machines();
+  if (!sleepers_.empty()) wake(chance_.pick(sleepers_)->machines());
+}
+
+void Site::wake(const Machines& machines) {
   std::erase_if(sleepers_, [&](Process* process) {
     if (process->is_of(machines)) wake(*process);
     return process->is_of(machines);

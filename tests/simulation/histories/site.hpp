@@ -53,6 +53,7 @@ class Site {
   void pause(Process& process);
   void wake_all();
   void wake_one_job();
+  void wake(const Machines& machines);
   /// From all other boxes that there are.
   void cut_off(const Boxes& side);
   void heal_all();

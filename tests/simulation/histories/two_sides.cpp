@@ -65,14 +65,48 @@ void break_off_moves(Timeline& timeline, Site& site) {
   const Boxes boxes = add_boxes(site, chance.between(1, 3));
   run_once(boxes, addresses[0]);
   const std::array sides{boxes, images_of(site, boxes)};
-  for (unsigned jobs = chance.between(3, 6); jobs > 0; --jobs) {
+  for (unsigned jobs = chance.between(4, 8); jobs > 0; --jobs) {
     const Boxes& side = sides[jobs % 2];
-    site.on_claim = [&](Process& /*process*/) {
-      if (chance.one_in(3)) std::ranges::for_each(side, [&](Box* box) { site.kill(*box); });
+    const auto may_die = [&](unsigned one_in) {
+      if (chance.one_in(one_in)) std::ranges::for_each(side, [&](Box* box) { site.kill(*box); });
+    };
+    site.on_claim = [=](Process& /*process*/) { may_die(3); };
+    site.on_stage = [=](Process& process, Stage stage) {
+      if (stage == Stage::started && process.rank == 0) may_die(2);  // so the other side is not behind
     };
     run_once(side, chance.pick(addresses));
   }
+  site.on_stage = [](Process& /*process*/, Stage /*stage*/) {};
   site.on_claim = [](Process& /*process*/) {};
+  site.finish_on_the_holders_disks();
+}
+
+void finish_an_interrupted_save(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  Job job{.boxes = add_boxes(site, chance.between(1, 3)), .command = {.witness = addresses[0]}};
+  const Plan& layout = site.draw_plan(job.boxes);
+  const auto run_until = [&](Stage wanted, std::uint64_t times, bool after_a_save) {
+    job.plan = &site.with_new_secret(layout);
+    site.on_stage = [&](Process& process, Stage stage) {
+      const bool counts =
+          process.is_of(job.plan->machines) && (process.has_saved_since_start || !after_a_save);
+      if (counts && stage == wanted && times > 0 && --times == 0) pause(site, job);
+    };
+    site.launch(job);
+    site.await("a call", [&] { return times == 0 || job.has_ended(); });
+    site.on_stage = [](Process& /*process*/, Stage /*stage*/) {};
+    Job asleep = job;
+    for (Box*& box : job.boxes) box = &site.add_box(box->volume);
+    ++site.faults;
+    return asleep;
+  };
+  const Job saver = run_until(Stage::rename, chance.between(1, 2 * job.boxes.size()), true);
+  run_until(Stage::removal, chance.between(1, 3), false);
+  site.wake(saver.plan->machines);
+  timeline.sleep(1s);
+  for (Box* box : run_until(Stage::saved, 1, false).boxes) site.kill(*box);
+  site.wake_all();
+  timeline.sleep(1s);
   site.finish_on_the_holders_disks();
 }
 
