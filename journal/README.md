@@ -180,6 +180,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | [witness](witness.md) |
 | [witness](witness.md) | One record outside the machines says who runs a run and what is saved. | |
 | [witness-stores](witness-stores.md) | A shared folder or etcd keeps that record, and changes it by compare-and-swap. | |
+| [witness-in-the-program](witness-in-the-program.md) | The launchers, MPI jobs and scripts find a witness, and pass on the user's word. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
 
