@@ -35,6 +35,7 @@ A model's digest has a new rule's name, and those parameters that are not at the
 
 - `tests/data/pynest/learning_rules.py` prints what NEST 3.11 prints, for two sets of parameters of each rule.
 - Twenty random networks had all five rules at once, for 3 s, with weights and time constants set in between. They gave NEST's 216,595 spikes, and no weight differed by more than 6e-10.
+- With the default `alpha` and `tau`, Vogels' rule took 20 neurons from 99 Hz to 3.06 Hz, where theory has 3.
 - Five older learning and plastic models gave 0.8.2's digests of the model, the record and the weights, also when 0.8.2 had begun the run.
 
 ## The cost
@@ -51,6 +52,9 @@ The figures are core-ns for a delivery, a fifth of which are static: the median 
 | `stdp_nn_symm_synapse` | 8.8 (8.4–10.4) | 1.8 | 18 (18–21) |
 | `stdp_nn_restr_synapse` | 15 (13–17) | 2.9 | 29 (26–30) |
 | `stdp_nn_pre_centered_synapse` | 17 (13–17) | 3.4 | 23 (20–26) |
+
+A second series, at a load of 25 to 75, had medians of 4.2, 4.5, 7.7, 8.0, 8.7, 11 and 12 ns for a delivery. So the two rules that matter took 1.7 and 1.8 times again. Whether the
+older rule has lost a few percent cannot be told at such a load. No rehearsed rank was measured.
 
 The target of 1.5 times is not met yet. Nothing was tuned. These are left:
 

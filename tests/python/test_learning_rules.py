@@ -1,5 +1,10 @@
 """The declared learning rules, through the program's commands. tests/data/pynest has NEST's results."""
 
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import numpy as np
 import pytest
 import spikemux
@@ -117,3 +122,30 @@ def test_forecasts_count_all_that_a_synapse_keeps(rule, size, tmp_path):
     assert (
         spikemux.rehearse(model, processes=2, threads=1, rate=20)["rehearsal"]["weight_bytes"] == 300 * size
     )
+
+
+def test_stored_runs_stay_valid(whole):
+    """A run is known by these, so no later list of rules or way of computing them may change them."""
+    report = whole.report()
+    assert (report["model_digest"], report["weights_digest"]) == ("506a872567a208dd", "87741ea85b7b9338")
+
+
+def test_the_reference_follows_a_script_whose_change_builds_the_rows_anew(tmp_path):
+    (tmp_path / "script.py").write_text("""
+import nest
+cells = nest.Create("iaf_psc_exp", 4, {"I_e": [400.0, 500.0, 700.0, 1500.0]})
+for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_synapse":
+    nest.Connect(cells, cells, syn_spec={"synapse_model": model, "weight": 20.0})
+nest.Connect(cells, nest.Create("spike_recorder"))
+nest.Simulate(100.4)
+cells.tau_minus_triplet = 20.0
+nest.GetConnections(synapse_model="static_synapse").weight = 40.0
+nest.Simulate(100)
+""")
+    command = [sys.executable, "-m", "spikemux.nest", "--processes", "2", "--out", "kept", "script.py"]
+    package = {"PYTHONPATH": str(Path(spikemux.__file__).parents[1])}
+    subprocess.run(command, cwd=tmp_path, env=os.environ | package, check=True)
+    run, model = spikemux.Run(tmp_path / "kept/run-1"), tmp_path / "kept/run-1/model"
+    reference = spikemux.reference(model / "model.toml", tmp_path / "plain", changes=model / "changes.log")
+    assert spikemux.compare(run, reference)
+    assert run.report()["weights_digest"] == reference.report()["weights_digest"]
