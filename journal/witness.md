@@ -28,7 +28,7 @@ So a later winner has every reported step, and an earlier one reports nothing mo
 | What names a claim? | A random number, which all machines learn *before* the swap | Two sides of a cut can count the same epoch. And if only rank 0 knew it, a swap that lands after its death would make its own successors losers. |
 | How is an unknown outcome settled? | Read back, and swap again from whatever the claim has left | Asking whether the first swap has worked needs a serial number, and leaves a late request able to land. The second swap uses its version up. |
 | Where is the witness named? | In every checkpoint, segment and mark, as a field that 0.8.2 refuses | `run.json` is written before the ranks know the disks, and applications have none. A mark alone can be damaged. |
-| What identifies it? | Its address and the run's id | We first gave each record a random id. After `--new-witness` at the same address, old disks would then call the new record foreign, and ask for another new one. Now they read it, and are refused. |
+| What identifies it? | Its address, and a key that is the run's id until it moves | We first gave each record a random id. After `--new-witness` at the same address, old disks would then call the new record foreign, and ask for another new one. Now they read it, and are refused. |
 | How does a start know that the run is live? | It is not, if one of the record's members is here. Otherwise the start watches the record for 12 s, which a live run renews every 5 s. | Watching at every start adds 12 s to each crash. Members alone refuse a job that comes back on other nodes. Inodes tell a copy from a move, but are what we want to be rid of. Safety does not rest on this. |
 | Does a shared run folder get a record? | Only if the user gives `--witness` | It has no disk that could be missing, and a record in it would be copied, restored and lost with it. Its marks and `place` files already do what the swap would. It would be one more file whose damage stops a run. |
 | Does a loser stop when a renewal fails? | No. Its next save ends the epoch, and the next join or look at the record stops it. | A replaced rank 0 that aborts can reach the run that has replaced it. |
@@ -61,4 +61,17 @@ A model that had not written the rules then put them into the fault simulation. 
 | A dead command's claim could land between a start's read and its swap, which ended the start. | A claim that fails ends only the epoch, and the next one reads anew. |
 | A claim that had never won made the next epoch a recovery, which then lost to a sleeper. | Only a claim that has won does. |
 | A replaced rank 0 that lost its swap aborted, and a restarted rank of the real run heard that. | It ends its epoch. |
-| A move that broke off left a record that spoke at the new address. After a move to a third one, old disks could go on from it. | An epoch follows the moves from the address in its files, and must satisfy the record that it finds there too. |
+| A move that broke off left a record that spoke at the new address. After a move to a third one, old disks could go on from it. | See below. |
+
+### Moves
+
+A record first moved under its key, in three swaps: write the new one, point the old one to it, and write the new one again. That bred four bugs within an hour, of which two lost steps (1381, 1402).
+The new record spoke before the old one was closed, a move back overwrote a pointer, and a second name for one folder made a record point to itself.
+
+Now a record moves under a **new random key**. Nobody can find it until the old record points to it, so that one swap is the whole move. A closed record is never written again, and an epoch follows the pointers.
+
+### Sleepers
+
+The swap stops no writes. A recovery that sleeps after its claim can still remove an unsaved checkpoint that a later one has taken ([bug 1380](bugs)). So after a recovery that has not finished, the next one leaves such checkpoints out, and removes them itself.
+That is safe only if they are known not to have been reported, by the witness or by the mark of the only disk. Writing them anew would be safe everywhere, but needs the room of a whole checkpoint.
+On several disks without a witness the gap stays, for a sleeper that shares its disk with its successor.

@@ -70,7 +70,7 @@ class MachineMemory {
 /// until the call has first loaded its state.
 struct WitnessOptions {
   /// A folder, or a name with "://" that `open` knows. If it is empty, the run keeps the witness that its
-  /// files name. If they name another one, the record moves.
+  /// files name. If they name another one, the record moves here.
   std::string address = {};
   /// Folders that outlive the machines. A run on several disks that has no witness takes the first one that
   /// all machines prove to share.

@@ -222,6 +222,20 @@ TEST_F(Witnessed, ASwapWhoseOutcomeStaysUnknownLosesNothing) {
   }
 }
 
+TEST_F(Witnessed, ACallIsPassedByASaveThatNoMarkTells) {
+  finish(2, 2, 40);
+  around_swap = [](const WitnessRecord& wanted, const Swap& swap) {
+    auto version = swap();
+    if (wanted.saved.step == 60) throw Fault("killed");
+    return version;
+  };
+  EXPECT_EQ(run_all(2, 2, 60)[0].error, "killed");
+  around_swap = [](const WitnessRecord&, const Swap& swap) { return swap(); };
+  EXPECT_THAT(run_all(2, 2, 40)[0].error,
+              HasSubstr("saved up to step 60, as its witness says, and cannot end"));
+  EXPECT_EQ(finish(2, 2, 80).result.first_step, 60U);
+}
+
 TEST_F(Witnessed, ALoserReportsNothingMoreAndCannotWinTheRunBack) {
   for (const bool recovers : {false, true}) {
     use_folders_from(recovers ? 10 : 0);
@@ -310,7 +324,7 @@ TEST_F(Witnessed, OneThatHasMovedLeadsOldDisksToItsSuccessor) {
   use_folders_from(0);
   witness.address = home.string();
   finish(2, 2, 120);
-  EXPECT_EQ(record(other).moved_to, home.string());
+  EXPECT_EQ(stored_steps(disk, folder()).witness.value().address, home.string());
   fs::rename(home, scratch.path() / "renamed");
   fs::create_directory(home);
   witness.address = (scratch.path() / "renamed").string();
@@ -324,7 +338,7 @@ TEST_F(Witnessed, AMoveThatBrokeOffLeavesNoSecondWitness) {
   const Path third = scratch.path() / "third";
   for (const Path& each : {abandoned, third}) fs::create_directory(each);
   around_swap = [](const WitnessRecord& wanted, const Swap& swap) {
-    if (!wanted.moved_to.empty()) throw Fault("killed");
+    if (wanted.moved_to) throw Fault("killed");
     return swap();
   };
   witness.address = abandoned.string();
@@ -335,6 +349,22 @@ TEST_F(Witnessed, AMoveThatBrokeOffLeavesNoSecondWitness) {
   use_folders_from(10);
   witness.address = abandoned.string();
   expect_refusal(2, HasSubstr("gives up 60 steps"));
+}
+
+TEST_F(Witnessed, AnotherNameOfItsFolderOutlastsACrashAtAnySwap) {
+  finish(2, 2, 40);
+  for (int crash = 1; crash <= 3; ++crash) {
+    witness.address = (scratch.path() / ("link" + std::to_string(crash))).string();
+    fs::create_directory_symlink(home, witness.address);
+    around_swap = [left = crash](const WitnessRecord&, const Swap& swap) mutable {
+      auto version = swap();
+      if (--left == 0) throw Fault("killed");
+      return version;
+    };
+    EXPECT_EQ(run_all(2, 2, 40)[0].error, "killed");
+    around_swap = [](const WitnessRecord&, const Swap& swap) { return swap(); };
+    EXPECT_EQ(finish(2, 2, 40).result.first_step, 40U);
+  }
 }
 
 TEST_F(Witnessed, ALateClaimOfADeadCommandStopsNoStart) {

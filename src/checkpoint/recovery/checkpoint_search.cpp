@@ -9,6 +9,7 @@
 #include "checkpoint/epoch/summary.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
+#include "checkpoint/witness/run_witness.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -21,9 +22,26 @@ std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts
                      id.parts);
 }
 
+/// Collective. The last epoch that has begun a recovery since the mark's, if there is one.
+Epoch last_unfinished_recovery(const Context& context, const Mark& mark) {
+  if (!context.witness->knows_last_save() || mark.epoch == 0) return 0;
+  Epoch last = context.witness->newest_epoch();
+  if (context.leads()) {
+    for (const auto& probe :
+         parse_all<FolderProbe>(list_unless_broken(context.disk, checkpoints_in(context.folder)))) {
+      if (probe.epoch < context.epoch) last = std::max(last, probe.epoch);
+    }
+  }
+  last = all_reduce(context.communicator, Channel::main, {last}, Reduction::max)[0];
+  return last > mark.epoch ? last : 0;
+}
+
+/// A recovery removes unsaved checkpoints, and the `unfinished` one may only be asleep. So these are left
+/// out.
 CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
-                                   const RecoveryOptions& options, Step saved, const RecordSurvey& record,
-                                   RunObserver& observer) {
+                                   const RecoveryOptions& options, const Mark& mark, Epoch unfinished,
+                                   const RecordSurvey& record, RunObserver& observer) {
+  const Step saved = mark.saved;
   const Step record_end = record.whole_through();
   CheckpointChoice choice;
   const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
@@ -35,6 +53,10 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     // An interrupted rewriting may lack copies that the checkpoint which it came from has.
     if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
     if (id.step < context.origin_step()) continue;
+    if (id.epoch < unfinished && std::pair(id.epoch, id.step) > std::pair(mark.epoch, saved)) {
+      choice.condemned.push_back(id);
+      continue;
+    }
     PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
     if (!parts.missing.empty()) choice.incomplete.push_back({id, parts.missing});
     if (id.step > options.last_step || (choice.id && !parts.is_safe)) continue;
@@ -75,7 +97,12 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
   const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
                                 (end == options.last_step || (end > 0 && !has_any_passed()));
   std::optional<Summary> summary = summary_would_do ? find_summary(context, folders, end) : std::nullopt;
-  CheckpointChoice choice = choose_checkpoint(context, folders, options, mark.saved, record, observer);
+  CheckpointChoice choice =
+      choose_checkpoint(context, folders, options, mark,
+                        with_origin ? 0 : last_unfinished_recovery(context, mark), record, observer);
+  // If the saved one is lost, they are all that is left.
+  if (!choice.condemned.empty() && choice.step() < mark.saved)
+    choice = choose_checkpoint(context, folders, options, mark, 0, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == end) summary.reset();
   if (summary && !fits_summary(context, record, end, summary->counts)) {

@@ -19,7 +19,8 @@ struct CheckpointChoice {
   ReplayStart replay;                     ///< If it is brief.
   std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
   std::vector<IncompleteCheckpoint> incomplete = {};  ///< Of those that are newer.
-  bool doubts_later_record = false;                   ///< It does not fit a newer checkpoint, or the summary.
+  std::vector<CheckpointId> condemned = {};  ///< Unsaved ones that an earlier recovery may yet remove.
+  bool doubts_later_record = false;          ///< It does not fit a newer checkpoint, or the summary.
 
   Step step() const { return id ? id->step : 0; }
 };

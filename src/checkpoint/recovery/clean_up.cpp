@@ -59,7 +59,7 @@ std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) co
 /// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
 /// the mark back.
 void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
-  std::vector<CheckpointId> unsaved;
+  std::vector<CheckpointId> unsaved = choice.condemned;
   for (const auto& [id, missing] : choice.incomplete) {
     if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
       unsaved.push_back(id);

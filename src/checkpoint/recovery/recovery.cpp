@@ -253,7 +253,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     refuse_loss_by_failed_reads(context, found, furthest, held, options);
     if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
   }
-  context.witness->claim(context, simulation, choice.step(), choice.loss, options.accepts_lost_steps);
+  context.witness->claim(context, simulation, choice.step(), choice.loss);
   if (choice.step() < furthest.saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
@@ -319,6 +319,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
         fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step),
         reached);
   }
+  context.witness->throw_if_passed();
   context.secrets = settle_secrets(context, file, mark.epoch, options.demands_new_secret);
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);

@@ -3,13 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 namespace spikemux::checkpoint {
 namespace {
-
-/// Longer than two renewals, since one may fail.
-constexpr Duration watch_for_life = 2 * renewal_period + std::chrono::seconds(2);
 
 std::string normal_address(const std::string& address) {
   if (address.empty() || !is_folder_address(address)) return address;
@@ -19,101 +15,66 @@ std::string normal_address(const std::string& address) {
 
 }  // namespace
 
-std::string Custody::inquire(const Inquiry& inquiry) {
-  key_ = inquiry.stored ? inquiry.stored->key : options_.id != 0 ? options_.id : key_;
-  find_records(inquiry);
-  own_claims_ = inquiry.claims;
-  for (Source* source : {&present_, &former_}) {
-    if (!source->seen.speaks()) continue;
-    const WitnessRecord& record = source->seen.record.value();
-    if (is_own(record)) continue;
-    if (!inquiry.is_start) {
-      return fmt::format(
-          "the run has gone on without these processes, in {}, and is saved up to step {} there",
-          record.place, record.saved.step);
-    }
-    if (std::string refusal = refusal_by_live_run(*source, inquiry); !refusal.empty()) return refusal;
-    own_claims_.push_back(record.claim);
-  }
-  return {};
-}
-
-void Custody::find_records(const Inquiry& inquiry) {
-  Patience patience(communicator_, observer_);
+void Custody::inquire(const Inquiry& inquiry) {
+  Patience patience(
+      communicator_, observer_,
+      inquiry.stored && inquiry.is_start
+          ? "; if the run's witness is lost for good, give another as --witness, with --new-witness"
+          : "");
   const std::string given = normal_address(options_.witness.address);
-  const auto glance = [&](WitnessLine& line) { return line.glance(patience); };
-  const auto read = [&](WitnessLine& line) {
-    const bool has_had_it = inquiry.stored && !inquiry.is_start && (given.empty() || given == line.address());
-    return line.read(patience, has_had_it && !inquiry.accepts_new_witness);
-  };
+  if (key_ == 0) key_ = options_.id != 0 ? options_.id : new_key();
+  WitnessName name = inquiry.stored.value_or(WitnessName{"", key_});
+  for (found_ = search(name, given, inquiry, patience); found_.seen.record && !found_.seen.speaks();) {
+    name = found_.seen.record->moved_to.value();
+    found_ = search(name, given, inquiry, patience);
+  }
+  key_ = name.key;
 
-  Source last;  // where the run has had its witness
-  if (inquiry.stored) {
-    last = inquiry.accepts_new_witness ? follow(inquiry.stored->address, glance)
-                                       : follow(inquiry.stored->address, read);
-  } else if (!given.empty()) {
-    last = follow(given, read);
-  }
-  // A crash may have come before any file named the witness, or all disks may be older than it.
-  const bool may_choose = given.empty() && (!inquiry.stored || inquiry.accepts_new_witness);
-  if (may_choose && inquiry.has_several_disks && key_ != 0) {
-    for (const std::string& folder : candidates()) {
-      if (!last.seen.speaks() && line_to(folder).glance(patience).version) last = follow(folder, glance);
-    }
-  }
-
-  const bool is_expected =
-      inquiry.stored || last.seen.version || (last.line != nullptr && last.line->address() != given);
-  present_ = former_ = {};
-  if (given.empty()) {
-    if (last.seen.speaks()) present_ = last;
-  } else {
-    present_ = {&line_to(given), read(line_to(given))};
-    if (last.seen.speaks() && last.line != present_.line) former_ = last;
-  }
-  const bool is_lost = is_expected && records().empty() && !inquiry.accepts_new_witness;
-  lost_ = is_lost ? last.line->address() : "";
+  lost_.clear();
+  if (record() == nullptr && !inquiry.accepts_new_witness)
+    lost_ = found_.line != nullptr ? found_.line->name().address : name.address;
+  target_ = record() != nullptr ? found_ : Source();
+  if (given.empty() || (record() != nullptr && found_.line->name().address == given)) return;
+  // A record moves under a key that nobody knows yet. So it replaces nothing, and counts only from the moment
+  // at which the old one points to it.
+  if (record() != nullptr) key_ = new_key();
+  choose(given);
 }
 
-/// To where the record has moved.
-Custody::Source Custody::follow(std::string address, const std::function<Testimony(WitnessLine&)>& read) {
-  for (std::set<std::string> visited;;) {
-    WitnessLine& line = line_to(address);
-    Source source{&line, read(line)};
-    if (!source.seen.record || source.seen.speaks() || !visited.insert(address).second) return source;
-    address = source.seen.record->moved_to;
+/// The first place with a record of that key, or else with a damaged one. The user may have given its folder
+/// another name. And if no file names a witness, a crash may have come first, or all disks may be older.
+Custody::Source Custody::search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
+                                Patience& patience) {
+  std::vector<std::string> places = {name.address, given};
+  if (given.empty() && inquiry.has_several_disks && (name.address.empty() || inquiry.accepts_new_witness))
+    std::ranges::copy(candidates(), std::back_inserter(places));
+  std::erase(places, "");
+  Source damaged;
+  for (const std::string& place : places) {
+    WitnessLine& line = line_to({place, name.key});
+    const bool is_named = place == name.address && !inquiry.accepts_new_witness;
+    const bool must_exist = is_named && !inquiry.is_start && (given.empty() || given == place);
+    Source source{&line,
+                  is_named || place == given ? line.read(patience, must_exist) : line.glance(patience)};
+    if (source.seen.record) return source;
+    if (source.seen.version) damaged = source;
   }
+  return damaged;
 }
 
-/// A run needs all its members, so it cannot be live elsewhere if one of them is here.
-std::string Custody::refusal_by_live_run(Source& source, const Inquiry& inquiry) {
-  const WitnessRecord found = source.seen.record.value();
-  const auto is_here = [&](Digest member) { return std::ranges::binary_search(inquiry.members, member); };
-  if (found.has_ended || std::ranges::any_of(found.members, is_here)) return {};
-  Scheduler& scheduler = communicator_.scheduler();
-  for (const TimePoint end = scheduler.now() + watch_for_life; scheduler.now() < end;) {
-    scheduler.sleep(std::chrono::milliseconds(250));
-    Patience patience(communicator_, observer_);
-    patience.go_on({});
-    if (source.line->read(patience, true).version != source.seen.version) {
-      return fmt::format("the run is still going on in {}; stop it there first, or try this copy with branch",
-                         found.place);
-    }
-  }
-  return {};
+bool Custody::has_changed() {
+  Patience patience(communicator_, observer_);
+  return found_.line->read(patience, true).version != found_.seen.version;
+}
+
+std::optional<WitnessName> Custody::name() const {
+  return target_.line != nullptr ? std::optional(target_.line->name()) : std::nullopt;
 }
 
 void Custody::choose(const std::string& address) {
   Patience patience(communicator_, observer_);
-  present_ = {&line_to(address), line_to(address).read(patience)};
-}
-
-std::vector<WitnessRecord> Custody::records() const {
-  std::vector<WitnessRecord> records;
-  for (const Source* source : {&present_, &former_}) {
-    if (source->seen.speaks()) records.push_back(source->seen.record.value());
-  }
-  return records;
+  WitnessLine& line = line_to({address, key_});
+  target_ = {&line, line.read(patience)};
 }
 
 std::vector<std::string> Custody::candidates() const {
@@ -125,58 +86,45 @@ std::vector<std::string> Custody::candidates() const {
   return folders;
 }
 
-bool Custody::claim(WitnessRecord record, const Judge& judge) {
-  record.key = key_;
-  own_claims_.push_back(record.claim);
-  if (!former_.seen.speaks()) return take(present_, record, judge);
-
-  // The new record is there before the old one points to it. The old one may name a further save until then.
-  record.saved = former_.seen.record.value().saved;
-  if (!take(present_, record, judge)) return false;
-  record.moved_to = present_.line->address();
-  if (!take(former_, record, judge)) return false;
-  record.moved_to.clear();
-  return take(present_, record, judge);
+bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const Judge& judge) {
+  claims.push_back(own.claim);
+  if (record() == nullptr || found_.line == target_.line) return take(target_, own, claims, judge);
+  const NamedSave copied = own.saved = record()->saved;
+  if (!take(target_, own, claims, judge)) return false;
+  own.moved_to = name();
+  return take(found_, own, claims, [&](const NamedSave& saved) { return saved.order() == copied.order(); });
 }
 
 /// A swap fails if a renewal or a late save has come between, so each attempt judges the record anew.
-bool Custody::take(Source& source, WitnessRecord& record, const Judge& judge) {
+bool Custody::take(Source& source, WitnessRecord& own, std::span<const std::uint64_t> claims,
+                   const Judge& judge) {
+  own.key = source.line->name().key;
   for (Patience patience(communicator_, observer_);;) {
-    if (source.seen.speaks()) {
-      const WitnessRecord& found = source.seen.record.value();
-      if (!is_own(found) || !judge(found.saved)) return false;
-      if (found.saved.order() >= record.saved.order()) record.saved = found.saved;
+    if (const std::optional<WitnessRecord>& found = source.seen.record) {
+      if (std::ranges::count(claims, found->claim) == 0 || !judge(found->saved)) return false;
+      if (found->moved_to && found->moved_to != own.moved_to) return false;
+      own.saved = found->saved;
     }
-    if (std::optional<std::string> version = source.line->claim(patience, source.seen.version, record)) {
-      source.seen = {std::move(version), record};
-      return true;
-    }
+    if (source.line->claim(patience, source.seen.version, own)) return true;
     const std::optional<std::string> before = source.seen.version;
     source.seen = source.line->read(patience, before.has_value());
-    // Nothing tells who has written a record that is damaged.
-    if (source.seen.version != before && !(source.seen.record && is_own(*source.seen.record))) return false;
+    if (source.seen.version != before && !source.seen.record) return false;  // Nothing tells who wrote that.
   }
 }
 
 bool Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended) {
   Patience patience(communicator_, observer_);
-  return present_.line->name_save(patience, epoch, step, history, has_ended);
+  return target_.line->name_save(patience, epoch, step, history, has_ended);
 }
 
-bool Custody::is_own(const WitnessRecord& record) const {
-  return std::ranges::count(own_claims_, record.claim) > 0;
-}
-
-WitnessLine& Custody::line_to(const std::string& address) {
-  Scheduler& scheduler = communicator_.scheduler();
-  while (key_ == 0) key_ = scheduler.random();
-  if (const auto found = lines_.find({address, key_}); found != lines_.end()) return found->second;
+WitnessLine& Custody::line_to(const WitnessName& name) {
+  if (const auto found = lines_.find({name.address, name.key}); found != lines_.end()) return found->second;
   const auto& open = options_.witness.open;
-  if (!open && !is_folder_address(address))
-    throw InputError(fmt::format("this program cannot reach the witness {}", address));
+  if (!open && !is_folder_address(name.address))
+    throw InputError(fmt::format("this program cannot reach the witness {}", name.address));
   return lines_
-      .try_emplace({address, key_}, scheduler, WitnessName{address, key_},
-                   open ? open(address, key_) : open_folder_witness(address, key_))
+      .try_emplace({name.address, name.key}, communicator_.scheduler(), name,
+                   open ? open(name.address, name.key) : open_folder_witness(name.address, name.key))
       .first->second;
 }
 

@@ -15,8 +15,6 @@ class Custody {
     bool has_several_disks = false;  ///< Now, or in its newest mark.
     bool accepts_new_witness = false;
     bool is_start = true;
-    std::vector<std::uint64_t> claims;  ///< That its processes remember.
-    std::vector<Digest> members;
   };
 
   /// Whether the epoch's checkpoint may follow that save.
@@ -25,23 +23,25 @@ class Custody {
   Custody(Communicator& communicator, const RunOptions& options, RunObserver& observer)
       : communicator_(communicator), options_(options), observer_(observer) {}
 
-  /// Reads the records, and changes none. Returns why the epoch may not go on, or nothing.
-  std::string inquire(const Inquiry& inquiry);
-  /// For a run for which that has found no witness.
-  void choose(const std::string& address);
-
-  /// Its address is empty if there is none.
-  WitnessName name() const { return {present_.line != nullptr ? present_.line->address() : "", key_}; }
-  bool has_record() const { return present_.seen.speaks(); }
+  /// Finds the record that speaks for the run, and changes nothing.
+  void inquire(const Inquiry& inquiry);
+  /// Null if there is none.
+  const WitnessRecord* record() const { return found_.seen.speaks() ? &*found_.seen.record : nullptr; }
   /// The address of a witness that should have a record, and has none. Otherwise empty.
   const std::string& lost() const { return lost_; }
-  /// The present witness's, and that of the one from which the run is moving, as far as they speak.
-  std::vector<WitnessRecord> records() const;
+  /// Whether the record is no longer as it was found.
+  bool has_changed();
+
+  /// Where the epoch is to keep its record. Empty if the run has no witness.
+  std::optional<WitnessName> name() const;
+  /// For a run that has none.
+  void choose(const std::string& address);
   /// As absolute paths.
   std::vector<std::string> candidates() const;
 
-  /// Swaps `record` in, with the furthest save that any record names. False if the epoch must inquire again.
-  bool claim(WitnessRecord record, const Judge& judge);
+  /// Swaps `own` in, with the save of the record that it replaces. That must have one of these `claims`.
+  /// False if the epoch must inquire again.
+  bool claim(WitnessRecord own, std::vector<std::uint64_t> claims, const Judge& judge);
   /// False if the claim is lost.
   bool name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
 
@@ -51,22 +51,20 @@ class Custody {
     Testimony seen = {};
   };
 
-  WitnessLine& line_to(const std::string& address);
-  void find_records(const Inquiry& inquiry);
-  Source follow(std::string address, const std::function<Testimony(WitnessLine&)>& read);
-  std::string refusal_by_live_run(Source& source, const Inquiry& inquiry);
-  bool take(Source& source, WitnessRecord& record, const Judge& judge);
-  bool is_own(const WitnessRecord& record) const;
+  Source search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
+                Patience& patience);
+  bool take(Source& source, WitnessRecord& own, std::span<const std::uint64_t> claims, const Judge& judge);
+  std::uint64_t new_key() const { return communicator_.scheduler().random() | 1; }
+  WitnessLine& line_to(const WitnessName& name);
 
   Communicator& communicator_;
   const RunOptions& options_;
   RunObserver& observer_;
-  std::uint64_t key_ = 0;
   std::map<std::pair<std::string, std::uint64_t>, WitnessLine> lines_;
-  Source present_;
-  Source former_;
+  std::uint64_t key_ = 0;
+  Source found_;
+  Source target_;  // The same, unless the record is to be made or to move.
   std::string lost_;
-  std::vector<std::uint64_t> own_claims_;
 };
 
 /// Whether a witness's address is a folder.

@@ -20,9 +20,10 @@ constexpr Duration between_looks = milliseconds(50);
 
 }  // namespace
 
-Patience::Patience(Communicator& communicator, RunObserver& observer)
+Patience::Patience(Communicator& communicator, RunObserver& observer, std::string advice)
     : communicator_(communicator),
       observer_(observer),
+      advice_(std::move(advice)),
       began_(communicator.scheduler().now()),
       limit_(communicator.impl().member.options().progress_timeout) {
   limit_ -= std::min<Duration>(limit_ / 5, seconds(5));
@@ -36,10 +37,11 @@ void Patience::go_on(const std::string& why) {
   communicator_.impl().member.check();
   const Duration waited = communicator_.scheduler().now() - began_;
   if (waited >= limit_) {
-    throw WitnessAway(fmt::format("the run has waited for its witness for {:.0f} s: {}",
-                                  std::chrono::duration<double>(waited).count(), why));
+    throw WitnessAway(fmt::format("the run has waited for its witness for {:.0f} s: {}{}",
+                                  std::chrono::duration<double>(waited).count(), why, advice_));
   }
-  if (waited >= time_before_telling && told_ != why) observer_.on_witness_away(told_ = why);
+  if (waited >= time_before_telling && std::exchange(told_, why) != why)
+    observer_.on_witness_away(why + advice_);
 }
 
 void Patience::after_failure(const std::string& why) {
@@ -83,15 +85,12 @@ Testimony WitnessLine::glance(Patience& patience) {
   return attempt(patience, body, longest_glance) ? *seen : Testimony();
 }
 
-std::optional<std::string> WitnessLine::claim(Patience& patience, const std::optional<std::string>& from,
-                                              const WitnessRecord& record) {
-  const auto version = std::make_shared<std::string>();
-  const auto body = [=, this] {
+bool WitnessLine::claim(Patience& patience, const std::optional<std::string>& from,
+                        const WitnessRecord& record) {
+  return attempt(patience, [=, this] {
     swap(from, record);
-    *version = version_;
-    if (record.moved_to.empty()) held_ = record;
-  };
-  return attempt(patience, body) ? std::optional(*version) : std::nullopt;
+    if (!record.moved_to) held_ = record;
+  });
 }
 
 bool WitnessLine::name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history,

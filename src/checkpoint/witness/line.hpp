@@ -15,8 +15,8 @@ constexpr Duration renewal_period = std::chrono::seconds(5);
 /// The time that one change of the record may take, over all its attempts.
 class Patience {
  public:
-  /// It ends before the peers would blame this process for the wait.
-  Patience(Communicator& communicator, RunObserver& observer);
+  /// It ends before the peers would blame this process for the wait. `advice` follows each reason.
+  Patience(Communicator& communicator, RunObserver& observer, std::string advice = {});
   Patience(const Patience&) = delete;
   Patience& operator=(const Patience&) = delete;
   ~Patience();
@@ -31,6 +31,7 @@ class Patience {
  private:
   Communicator& communicator_;
   RunObserver& observer_;
+  std::string advice_;
   TimePoint began_;
   Duration limit_;
   Duration pause_ = std::chrono::milliseconds(10);
@@ -43,7 +44,7 @@ struct Testimony {
   std::optional<std::string> version = {};   ///< Empty if there is no record.
   std::optional<WitnessRecord> record = {};  ///< Also empty if that is damaged.
 
-  bool speaks() const { return record && record->moved_to.empty(); }
+  bool speaks() const { return record && !record->moved_to; }
 };
 
 /// One task at a time calls it.
@@ -55,16 +56,15 @@ class WitnessLine {
   /// Waits for a call that is under way.
   ~WitnessLine();
 
-  const std::string& address() const { return name_.address; }
+  const WitnessName& name() const { return name_; }
 
   /// Tries until the witness answers. If the record `must_exist`, a missing one is taken for a lost mount.
   Testimony read(Patience& patience, bool must_exist = false);
   /// Empty if the first attempt fails, or takes some seconds.
   Testimony glance(Patience& patience);
-  /// One attempt, which gives the new version or else must be read back. After a success, the record is
-  /// renewed until it ends, or until the next read.
-  std::optional<std::string> claim(Patience& patience, const std::optional<std::string>& from,
-                                   const WitnessRecord& record);
+  /// One attempt. After a success, the record is renewed until it ends, or until the next read. After a
+  /// failure, its outcome must be read.
+  bool claim(Patience& patience, const std::optional<std::string>& from, const WitnessRecord& record);
   /// After a claim. Without a `history`, the step is the one that is named already. False if the claim is
   /// lost.
   bool name_save(Patience& patience, Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);

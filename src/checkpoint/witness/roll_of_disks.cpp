@@ -122,6 +122,7 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
 
   RollOfDisks roll{{.epoch = all.epoch, .saved = all.saved}};
   if (!all.witness.address.empty()) roll.witness = all.witness;
+  roll.has_one_disk = all.epoch != 0 && all.disks == 1 && context.sites.count() == 1;
   // A damaged mark, or an early release's, does not count its disks.
   const Machine disks = all.disks != 0 ? all.disks : context.sites.count();
   if (all.epoch == 0 || disks == 1) return roll;

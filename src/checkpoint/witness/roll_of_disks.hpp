@@ -10,6 +10,7 @@ struct RollOfDisks {
   Machine wanted = 0;                       ///< The disks of that epoch.
   Machine present = 0;                      ///< Those that were in it, and have come as far.
   std::optional<WitnessName> witness = {};  ///< Of the newest file that names one.
+  bool has_one_disk = false;                ///< By an intact mark.
 
   bool is_whole() const { return present >= wanted; }
 };

@@ -14,6 +14,9 @@ namespace {
 
 using Claims = MachineMemory::Claims;
 
+/// Longer than two renewals, since one may fail.
+constexpr Duration watch_for_life = 2 * renewal_period + std::chrono::seconds(2);
+
 /// Collective. Ascending, and without repeats.
 std::vector<std::uint64_t> union_of_all(Communicator& communicator, std::vector<std::uint64_t> own) {
   const auto merge = [](std::vector<std::uint64_t>& total, const std::vector<std::uint64_t>& part) {
@@ -63,35 +66,30 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   roll_ = call_roll_of_disks(context, remembered);
   members_ = members_of(context);
   const Claims own_claims = this->own_claims();
-  std::vector<std::uint64_t> claims =
-      union_of_all(communicator_, {own_claims.numbers.begin(), own_claims.numbers.end()});
-  std::erase(claims, 0);
+  claims_ = union_of_all(communicator_, {own_claims.numbers.begin(), own_claims.numbers.end()});
+  std::erase(claims_, 0);
   const auto word = [&](bool is_given) { return is_given && !has_recovered_ ? 1U : 0U; };
-  const std::vector<std::uint64_t> words = all_reduce(
-      communicator_, Channel::main,
-      {word(own.accepts_missing_disks), word(own.accepts_new_witness), own_claims.has_won ? 1U : 0U},
-      Reduction::max);
+  const std::vector<std::uint64_t> words =
+      all_reduce(communicator_, Channel::main,
+                 {word(own.accepts_missing_disks), word(own.accepts_new_witness),
+                  own_claims.has_won ? 1U : 0U, word(options_.accepts_lost_steps)},
+                 Reduction::max);
   is_start_ = words[2] == 0;
+  accepts_loss_ = words[3] != 0;
   accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
 
-  std::string refusal;
-  NamedSave saved;
-  std::uint64_t vouches = 0;
-  Epoch newest = 0;
-  if (context.rank() == 0) {
-    refusal = custody_.inquire({roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0,
-                                is_start_, claims, members_});
-    if (!custody_.lost().empty()) refusal = describe_lost_witness();
-    for (const WitnessRecord& record : custody_.records()) {
-      newest = std::max(newest, record.epoch);
-      if (record.saved.order() > saved.order()) saved = record.saved;
-      // One that is behind the disks has been put back itself.
-      vouches = saved.order() >= NamedSave{roll_.newest.epoch, roll_.newest.saved}.order() ? 1 : 0;
-    }
-  }
-  refuse_if(refusal);
+  if (context.rank() == 0)
+    custody_.inquire(
+        {roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0, is_start_});
+  refuse_if(custody_.lost().empty() ? "" : describe_lost_witness());
+  refuse_rivals();
+  const WitnessRecord record = custody_.record() != nullptr ? *custody_.record() : WitnessRecord();
+  // One that is behind the disks has been put back itself.
+  const bool vouches = custody_.record() != nullptr &&
+                       record.saved.order() >= NamedSave{roll_.newest.epoch, roll_.newest.saved}.order();
   const std::vector<std::uint64_t> told =
-      all_reduce(communicator_, Channel::main, {newest, saved.epoch, saved.step, vouches}, Reduction::max);
+      all_reduce(communicator_, Channel::main,
+                 {record.epoch, record.saved.epoch, record.saved.step, vouches ? 1U : 0U}, Reduction::max);
   newest_epoch_ = std::max(newest_epoch_, told[0]);
   // Files are named by their epoch, so the run's holder must have the latest.
   if (told[0] >= context.epoch) std::rethrow_exception(go_back(context, "the witness knows a later epoch"));
@@ -101,15 +99,50 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   context.witness = this;
 }
 
-/// Sets the context's witness. A folder gets a record only once all machines have seen it.
+/// Collective. A run needs all its members, so it cannot be live elsewhere if one of them is here.
+void RunWitness::refuse_rivals() {
+  const WitnessRecord* const record = custody_.record();
+  std::string refusal;
+  bool watches = false;
+  if (record != nullptr && std::ranges::count(claims_, record->claim) == 0) {
+    const auto is_here = [&](Digest member) { return std::ranges::binary_search(members_, member); };
+    watches = is_start_ && !has_passed_call(record->saved.step) && !record->has_ended &&
+              std::ranges::none_of(record->members, is_here);
+    if (is_start_) {
+      claims_.push_back(record->claim);
+    } else {
+      refusal =
+          fmt::format("the run has gone on without these processes, in {}, and is saved up to step {} there",
+                      record->place, record->saved.step);
+    }
+  }
+  Scheduler& scheduler = communicator_.scheduler();
+  // The peers take part, so that they do not time out.
+  for (const TimePoint end = scheduler.now() + watch_for_life;
+       holds_anywhere(communicator_, Channel::main, watches);) {
+    if (record == nullptr) continue;
+    scheduler.sleep(std::chrono::milliseconds(200));
+    if (custody_.has_changed()) {
+      refusal =
+          fmt::format("the run is still going on in {}; stop it there first, or try this copy with branch",
+                      record->place);
+    }
+    watches = refusal.empty() && scheduler.now() < end;
+  }
+  refuse_if(refusal);
+}
+
+/// Sets the context's witness. All machines must have seen a folder under that name, or it may be a copy.
 void RunWitness::find_a_place(Context& context) {
   Bytes own;
   if (ByteWriter output(own); context.rank() == 0) {
-    const std::string address = custody_.name().address;
-    const bool is_new = !address.empty() && !custody_.has_record() && is_folder_address(address);
-    output.array(address);
-    output.varint(is_new ? 1 : 0);
-    if (address.empty() && context.sites.count() > 1) {
+    const std::optional<WitnessName> name = custody_.name();
+    const WitnessRecord* const record = custody_.record();
+    const bool is_proved =
+        record != nullptr && name == roll_.witness && std::ranges::includes(record->members, members_);
+    output.array(name ? name->address : std::string());
+    output.varint(name && is_folder_address(name->address) && !is_proved ? 1 : 0);
+    if (!name && context.sites.count() > 1) {
       for (const std::string& folder : custody_.candidates()) output.array(folder);
     }
   }
@@ -117,8 +150,12 @@ void RunWitness::find_a_place(Context& context) {
   ByteReader input(told);
   std::string address = input.empty() ? "" : input.text();  // A stand-in for rank 0 says nothing.
   if (!input.empty() && input.varint() != 0) {
-    if (const std::string obstacle = obstacle_to_witness(context, address); !obstacle.empty())
-      refuse_if(fmt::format("{} cannot be the run's witness: {}", address, obstacle));
+    if (const std::string obstacle = obstacle_to_witness(context, address); !obstacle.empty()) {
+      refuse_if(
+          fmt::format("{} cannot be the run's witness: {}; give --witness a folder that all machines share, "
+                      "or an etcd:// address",
+                      address, obstacle));
+    }
   }
   while (address.empty() && !input.empty()) {
     const std::string folder = input.text();
@@ -127,7 +164,7 @@ void RunWitness::find_a_place(Context& context) {
     if (context.rank() == 0) custody_.choose(address);
   }
   if (!address.empty()) {
-    const std::uint64_t key = context.rank() == 0 ? custody_.name().key : 0;
+    const std::uint64_t key = custody_.name().value_or(WitnessName()).key;
     context.witness_name = {address, all_reduce(communicator_, Channel::main, {key}, Reduction::max)[0]};
   } else if (options_.witness.is_required && !options_.witness.trusts_first_machine &&
              context.sites.count() > 1) {
@@ -137,11 +174,20 @@ void RunWitness::find_a_place(Context& context) {
   }
 }
 
+void RunWitness::throw_if_passed() const {
+  const Step saved = last_saved_.saved;
+  if (!has_passed_call(saved)) return;
+  throw StepPassed(
+      fmt::format("the run is saved up to step {}, as its witness says, and cannot end at step {}; "
+                  "let it go as far, or add --accept-lost-steps, which gives up at least {} steps",
+                  saved, options_.last_step, saved - options_.last_step),
+      saved);
+}
+
 void RunWitness::claim(const Context& context, const Simulation& simulation, Step step,
-                       const std::string& loss, bool accepts_lost_steps) {
-  const bool accepts_loss = holds_anywhere(communicator_, Channel::main, accepts_lost_steps);
+                       const std::string& loss) {
   const auto objection = [&](const NamedSave& saved) -> std::string {
-    if (accepts_loss) return {};
+    if (accepts_loss_) return {};
     const std::string& address = context.witness_name.value().address;
     if (step < saved.step) {
       return fmt::format(
@@ -165,11 +211,11 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
   std::vector<std::uint64_t> claims;
   if (context.rank() == 0) {
     claims.push_back(communicator_.scheduler().random() | 1);
-    for (const WitnessRecord& record : custody_.records()) {
-      claims.push_back(record.claim);
-      if (refusal.empty()) refusal = objection(record.saved);
+    if (const WitnessRecord* const record = custody_.record()) {
+      claims.push_back(record->claim);
+      refusal = objection(record->saved);
     }
-    if (refusal.empty() && !vouches_ && !roll_.is_whole() && !accepts_missing_disks_ && !accepts_loss)
+    if (refusal.empty() && !vouches_ && !roll_.is_whole() && !accepts_missing_disks_ && !accepts_loss_)
       refusal = describe_missing_disks(context);
   }
   refuse_if(refusal);
@@ -182,14 +228,14 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
     if (context.rank() == 0) {
       // A new record begins with what the disks have reported.
       NamedSave saved;
-      if (const Step first = std::min(step, roll_.newest.saved); custody_.records().empty() && first > 0)
+      if (const Step first = std::min(step, roll_.newest.saved); custody_.record() == nullptr && first > 0)
         saved = {roll_.newest.epoch, first, digest_of_history(context, first, simulation.history(first))};
       has_won = custody_.claim({.claim = claims.front(),
                                 .epoch = context.epoch,
                                 .members = members_,
                                 .place = place_of(context),
                                 .saved = saved},
-                               [&](const NamedSave& named) { return objection(named).empty(); });
+                               claims_, [&](const NamedSave& named) { return objection(named).empty(); });
     }
     if (!holds_anywhere(communicator_, Channel::main, has_won))
       std::rethrow_exception(go_back(context, "the witness's record has changed"));

@@ -21,11 +21,14 @@ class RunWitness {
   Mark last_saved() const { return last_saved_; }
   /// Whether it knows all that the disks do, and so tells what the missing ones have saved.
   bool vouches() const { return vouches_; }
+  /// Whether no step beyond the newest mark, or beyond last_saved(), can have been reported.
+  bool knows_last_save() const { return vouches_ || roll_.has_one_disk; }
+  /// Throws StepPassed if last_saved() lies beyond the call, which a crash may have kept from the marks.
+  void throw_if_passed() const;
 
   /// Collective, before a recovery changes any file. Takes the run for an epoch that goes on from `step`.
   /// `loss` says why no later checkpoint can be loaded.
-  void claim(const Context& context, const Simulation& simulation, Step step, const std::string& loss,
-             bool accepts_lost_steps);
+  void claim(const Context& context, const Simulation& simulation, Step step, const std::string& loss);
   /// The user's word does not cover what happens later.
   void on_recovered() { has_recovered_ = true; }
 
@@ -37,6 +40,8 @@ class RunWitness {
  private:
   MachineMemory::Claims own_claims() const;
   void remember(std::span<const std::uint64_t> numbers, bool has_won);
+  bool has_passed_call(Step saved) const { return saved > options_.last_step && !accepts_loss_; }
+  void refuse_rivals();
   void find_a_place(Context& context);
   void refuse_if(const std::string& own_reason) const;
   std::string describe_lost_witness() const;
@@ -53,9 +58,11 @@ class RunWitness {
   // Of the present epoch.
   RollOfDisks roll_;
   std::vector<Digest> members_;
+  std::vector<std::uint64_t> claims_;  // from which it may swap
   bool is_start_ = true;
   bool vouches_ = false;
   bool accepts_missing_disks_ = false;
+  bool accepts_loss_ = false;
   Mark last_saved_;
 };
 

@@ -20,7 +20,8 @@ Bytes WitnessRecord::to_bytes() const {
   output.put(saved.epoch);
   output.put(saved.step);
   output.put(saved.history);
-  output.array(moved_to);
+  output.array(moved_to ? moved_to->address : std::string());
+  if (moved_to) output.put(moved_to->key);
   output.put(checksum(body));
   return body;
 }
@@ -32,14 +33,15 @@ std::optional<WitnessRecord> WitnessRecord::from_bytes(ByteView bytes, std::uint
   ByteReader input(body);
   if (input.get<std::uint32_t>() > record_format)
     throw InputError("the run's witness has a record that only a later spikemux reads");
-  const WitnessRecord record{.key = input.get<std::uint64_t>(),
-                             .claim = input.get<std::uint64_t>(),
-                             .epoch = input.get<Epoch>(),
-                             .members = input.array<Digest>(),
-                             .place = input.text(),
-                             .has_ended = input.varint() != 0,
-                             .saved = {input.get<Epoch>(), input.get<Step>(), input.get<Digest>()},
-                             .moved_to = input.text()};
+  WitnessRecord record{.key = input.get<std::uint64_t>(),
+                       .claim = input.get<std::uint64_t>(),
+                       .epoch = input.get<Epoch>(),
+                       .members = input.array<Digest>(),
+                       .place = input.text(),
+                       .has_ended = input.varint() != 0,
+                       .saved = {input.get<Epoch>(), input.get<Step>(), input.get<Digest>()}};
+  if (std::string address = input.text(); !address.empty())
+    record.moved_to = {std::move(address), input.get<std::uint64_t>()};
   return record.key == key ? std::optional(record) : std::nullopt;
 } catch (const FormatError&) {
   return {};

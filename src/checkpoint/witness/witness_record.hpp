@@ -7,6 +7,7 @@
 
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
+#include "spikemux/origin.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -27,7 +28,7 @@ struct WitnessRecord {
   std::string place = {};            ///< The same, for the user.
   bool has_ended = false;
   NamedSave saved = {};
-  std::string moved_to = {};  ///< Unless it is empty, only the witness at that address speaks for the run.
+  std::optional<WitnessName> moved_to = {};  ///< That record then speaks for the run, and this never again.
 
   Bytes to_bytes() const;
   /// Empty if the bytes are damaged, or another run's. Throws InputError for a later format.

@@ -236,7 +236,7 @@ void Site::on_swap(Process& process, const std::string& address, ByteView conten
   const bool is_claim = std::exchange(claims_[address], record.epoch) != record.epoch;
   if (is_claim) {
     timeline_.trace(Detail::events, "{} claims {} for epoch {:x} {}", process.name, address, record.epoch,
-                    record.moved_to);
+                    record.moved_to.value_or(WitnessName()).address);
     on_claim(process);
   }
   const bool has_word = std::ranges::any_of(processes_, [&](const Process& member) {
