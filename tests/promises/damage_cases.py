@@ -36,6 +36,14 @@ def _prepare(client: Client) -> None:
     client.add_edges(distance=400, weight=300.5)
 
 
+def _prepare_machines(client: Client) -> None:
+    """The witness follows the secret, and so is put back with the disks after each harm."""
+    _prepare(client)
+    (client.root / "disks").mkdir()
+    (client.root / client.secret).rename(client.root / "disks/secret")
+    client.secret = "disks/secret"
+
+
 def _run_with_brief_checkpoints(do: Callable[[str], object], folder: str) -> None:
     """The folder gets an anchor, a base and two brief checkpoints."""
     do(f"{RUN.replace('60', '9')} --out {folder} --processes 3")
@@ -79,20 +87,20 @@ def _readers_are_right_or_fail(client: Client, folder: str, damage: str, right: 
 
 
 def each_harm_on_each_disk(client: Client) -> Claims:
-    _prepare(client)
+    _prepare_machines(client)
     client.do_everywhere(f"{RUN} --out disks/run{{}}", 3)
     yield from _harm_each_disk(client)
 
 
 def each_harm_on_each_disk_with_a_log(client: Client) -> Claims:
-    _prepare(client)
+    _prepare_machines(client)
     _run_with_brief_checkpoints(lambda line: client.do_everywhere(line, 3), "disks/run{}")
     yield Claim("there is a base", len(client.stored("disks/run0", "bases/*")), slice(1, 2))
     yield from _harm_each_disk(client)
 
 
 def each_harm_on_each_disk_with_slices(client: Client) -> Claims:
-    _prepare(client)
+    _prepare_machines(client)
     _run_with_slices(lambda line: client.do_everywhere(line, 3), "disks/run{}")
     yield Claim("there is a chain", len(client.stored("disks/run0", "slices/*")), slice(2, 4))
     yield from _harm_each_disk(client)
