@@ -83,7 +83,9 @@ RunOptions Process::run_options() {
   options.witness.open = [this](const std::string& address, std::uint64_t key) {
     return around_.witnesses.open(
         address, key, [this] { reach(Stage::rename); },
-        [this, address](ByteView content) { around_.on_swap(*this, address, content); });
+        [this, address, key](ByteView content) {
+          around_.on_swap(*this, {address, key}, content);
+        });
   };
   return options;
 }

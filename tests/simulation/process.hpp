@@ -8,6 +8,7 @@
 #include "simulation/host.hpp"
 #include "simulation/script.hpp"
 #include "simulation/witness_store.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::simulation {
 
@@ -77,8 +78,8 @@ struct Surroundings {
   Duration longest_disk_step;
   std::function<void(Process&, Stage)> on_stage;
   std::function<void(Process&)> on_exit;
-  /// One of its swaps has taken effect, at that address and with that content.
-  std::function<void(Process&, const std::string&, ByteView)> on_swap = [](auto&&...) {};
+  /// One of its swaps has taken effect, in that record and with that content.
+  std::function<void(Process&, const WitnessName&, ByteView)> on_swap = [](auto&&...) {};
   WitnessStore witnesses{timeline};
 };
 

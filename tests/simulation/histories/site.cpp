@@ -231,12 +231,12 @@ void Site::on_exit(const Process& process) {
     ++refusals_;
 }
 
-void Site::on_swap(Process& process, const std::string& address, ByteView content) {
-  const auto record = checkpoint::WitnessRecord::from_bytes(content, model_.seed).value();
-  const bool is_claim = std::exchange(claims_[address], record.epoch) != record.epoch;
+void Site::on_swap(Process& process, const WitnessName& name, ByteView content) {
+  const auto record = checkpoint::WitnessRecord::from_bytes(content, name.key).value();
+  const bool is_claim = std::exchange(claims_[{name.address, name.key}], record.epoch) != record.epoch;
   if (is_claim) {
-    timeline_.trace(Detail::events, "{} claims {} for epoch {:x} {}", process.name, address, record.epoch,
-                    record.moved_to.value_or(WitnessName()).address);
+    timeline_.trace(Detail::events, "{} claims {} for epoch {:x} {}", process.name, name.address,
+                    record.epoch, record.moved_to.value_or(WitnessName()).address);
     on_claim(process);
   }
   const bool has_word = std::ranges::any_of(processes_, [&](const Process& member) {

@@ -80,7 +80,7 @@ class Site {
   void launch(const Job& job, Machine machine, const Launchers& known);
   void wake(Process& process);
   void on_exit(const Process& process);
-  void on_swap(Process& process, const std::string& address, ByteView content);
+  void on_swap(Process& process, const WitnessName& name, ByteView content);
 
   Timeline& timeline_;
   Chance& chance_;
@@ -95,7 +95,7 @@ class Site {
   std::deque<Process> processes_;
   std::vector<Process*> sleepers_;
   std::vector<Route> cuts_;
-  std::map<std::string, Epoch> claims_;
+  std::map<std::pair<std::string, std::uint64_t>, Epoch> claims_;
   Epoch holding_epoch_ = 0;
   const Machines* holding_machines_ = nullptr;
   bool is_loss_pending_ = false;  // An epoch with the user's word for it has claimed the run since.
