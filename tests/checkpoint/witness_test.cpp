@@ -367,6 +367,51 @@ TEST_F(Witnessed, AnotherNameOfItsFolderOutlastsACrashAtAnySwap) {
   }
 }
 
+TEST_F(Witnessed, ARecordInANewPlaceOrForNewMachinesMustBeSharedToo) {
+  finish(2, 2, 40);
+  fs::rename(home, folder(1) / "copy");
+  witness.address = (folder(1) / "copy").string();
+  expect_refusal(2, HasSubstr("cannot be the run's witness"));
+
+  use_folders_from(10);
+  ++id;
+  fs::create_directories(folder(1));
+  witness.address = folder(1).string();
+  finish(1, 1, 40);
+  expect_refusal(2, HasSubstr("cannot be the run's witness"));
+}
+
+TEST_F(Witnessed, AStartThatWaitsForItSaysHowToReplaceIt) {
+  finish(2, 2, 40);
+  struct Gone final : Witness {
+    std::optional<Entry> read() override { throw WitnessAway("refused"); }
+    std::optional<std::string> swap(const std::optional<std::string>& /*from*/,
+                                    ByteView /*content*/) override {
+      throw WitnessAway("refused");
+    }
+  };
+  witness.open = [&](const std::string& address, std::uint64_t key) {
+    return address == home ? std::make_unique<Gone>() : open_folder_witness(address, key);
+  };
+  progress_timeout = std::chrono::seconds(2);
+  EXPECT_THAT(run_all(2, 2, 60)[0].error, HasSubstr("give another as --witness, with --new-witness"));
+  progress_timeout = CommunicatorOptions().progress_timeout;
+  witness.address = scratch.path().string();
+  witness.accepts_new_witness = true;
+  EXPECT_EQ(finish(2, 2, 60).result.first_step, 40U);
+}
+
+TEST_F(Witnessed, OtherMachinesWatchItForLongerThanTheirTimeout) {
+  before_disk = [](std::string_view, const Path& path) {
+    if (path.filename().string().starts_with("saved60")) throw Fault("killed");
+  };
+  run_all(2, 2, 100);
+  before_disk = [](std::string_view, const Path&) {};
+  names = {"other0", "other1"};
+  progress_timeout = std::chrono::seconds(8);
+  EXPECT_GE(finish(2, 2, 100).result.first_step, 60U);
+}
+
 TEST_F(Witnessed, ALateClaimOfADeadCommandStopsNoStart) {
   finish(2, 2, 40);
   bool has_landed = false;
