@@ -305,6 +305,9 @@ TEST_F(EdgeGrammar, AnUnknownColumnIsRefusedUnlessItIsEmptyOrIgnoredByName) {
                                   "\u0394x",
                                   "x (mm)",
                                   "sign",
+                                  "+/-",
+                                  "#",
+                                  "%",
                                   "enabled",
                                   "dynamics_params",
                                   "weight (nA)",
@@ -319,13 +322,36 @@ TEST_F(EdgeGrammar, AnUnknownColumnIsRefusedUnlessItIsEmptyOrIgnoredByName) {
   }
 }
 
+TEST_F(EdgeGrammar, PunctuationSaysSomething) {
+  for (const std::string cell : {"+", "-", "\u2212", "\u2013", "*", "->", "Na+"})
+    expect_refused({{with_column("sign", cell), "2: the column 'sign' says '" + cell + "'"}});
+  for (const char* cell : {"", "NA", "n/a", "<NA>", "#N/A", "nan", "-nan", "None", "NULL"})
+    EXPECT_EQ(read(with_column("sign", cell)), "1>2 1 10;") << cell;
+  expect_refused({{"source,target,weight (%),delay\n1,2,1,1", "1: the title 'weight (%)' cannot be read"}});
+}
+
+TEST_F(EdgeGrammar, ARepeatedHeaderKeepsTheUnitsAboveIt) {
+  const std::string marked = "# " + header, row = "1,2,1,1";
+  expect_refused({{marked + "# -,-,nA,ms\n" + header + row, "1: the comment in line 2"},
+                  {marked + "# -,-,nA,ms\n" + marked + row, "1: the comment in line 2"},
+                  {header + "# -,-,nA,ms\n" + header + row, "1: the comment in line 2"},
+                  {"# source,target,weight[nA],delay[ms]\n" + header + row, "1: the title 'weight[nA]'"},
+                  {"# source target weight delay(s)\n," + header + "0," + row, "1: the title 'delay(s)'"},
+                  {marked + "# -,-,nS,ms\n" + header + row, "4: the header says 'weight nS'"},
+                  {"# source,target,weight_nS,delay\nsource,target,weight_pA,delay\n" + row,
+                   "2: 'weight_pA' has another unit"}});
+  for (const std::string& above :
+       {marked + "# -,-,pA,ms\n", std::string("# sources,targets,weights,delays\n")})
+    EXPECT_EQ(read(above + header + row), "1>2 1 10;") << above;
+}
+
 TEST_F(EdgeGrammar, TheRefusalOfAColumnNamesAllThatMustBeIgnored) {
   EXPECT_THAT(read(with_column("old,U,sign,note,\"a \\b\"", "1,0.25,1,x,"), "tired", "'old'"),
               testing::EndsWith(R"(ignore_columns = ["old", "sign", "a \\b"])"));
 }
 
 TEST_F(EdgeGrammar, TakesColumnsThatOnlyNumberOrDescribeARow) {
-  for (const char* title : {"Unnamed: 0", "#", "ID", "Note", "distance", "target_thread", "edge_type_id"})
+  for (const char* title : {"Unnamed: 0", "ID", "Note", "distance", "target_thread", "edge_type_id"})
     EXPECT_EQ(read(with_column(title, "7"), "tired", ""), "1>2 1 10;") << title;
 }
 

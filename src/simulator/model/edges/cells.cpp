@@ -144,7 +144,7 @@ bool is_marked(std::string_view text) {
 std::string plain_name(std::string_view text) {
   std::string name;
   for (const unsigned char sign : text) {
-    if (sign >= 0x80 || std::isalnum(sign) != 0) name += static_cast<char>(std::tolower(sign));
+    if (sign >= 0x80 || sign == '%' || std::isalnum(sign) != 0) name += static_cast<char>(std::tolower(sign));
     if (name.ends_with(no_break_space)) name.resize(name.size() - no_break_space.size());
   }
   return name;

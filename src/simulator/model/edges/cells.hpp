@@ -36,7 +36,7 @@ bool split_cells(std::string_view line, char separator, std::vector<Cell>& cells
 /// Whether its first sign is a #, as in most programs' comments, or a %, as in MATLAB's.
 bool is_marked(std::string_view text);
 
-/// In lower case, and without blanks and ASCII's punctuation. Other signs stay, such as the first of µs.
+/// In lower case, and without blanks and ASCII's punctuation. Other signs stay, such as % and µ.
 std::string plain_name(std::string_view text);
 
 }  // namespace spikemux::sim

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cctype>
+
 #include "simulator/model/values/names.hpp"
 
 namespace spikemux::sim {
@@ -10,8 +12,17 @@ namespace {
 
 /// NEST's variants of a model that differ only in how it stores them.
 constexpr std::string_view variant_endings[] = {"", "_hpc", "_lbl", "_hom_w", "_hom_w_hpc", "_hom_w_lbl"};
-/// How tables spell a value that a connection does not have.
-constexpr std::string_view absent_values[] = {"", "nan", "na", "none", "null", "\u2013", "\u2014", "\u2212"};
+/// How tables spell a value that a connection does not have, in lower case.
+constexpr std::string_view absent_values[] = {"", "nan", "-nan", "na", "n/a", "#n/a", "<na>", "none", "null"};
+/// They mean that too, but in an unknown column they may be a sign.
+constexpr std::string_view dashes[] = {"-", "\u2013", "\u2014", "\u2212"};
+
+bool is_among(std::string_view cell, std::span<const std::string_view> spellings) {
+  const auto lower = [](unsigned char sign) { return static_cast<char>(std::tolower(sign)); };
+  return std::ranges::any_of(spellings, [&](std::string_view each) {
+    return std::ranges::equal(without_blanks(cell), each, {}, lower);
+  });
+}
 
 /// Tables round to 15 digits.
 bool means(std::string_view cell, double expected) {
@@ -103,7 +114,7 @@ void EdgeChecks::check_cells(SourceId target) {
   for (Column& column : columns_) {
     const std::string_view cell = text_.cells()[column.position].text;
     if (cell == column.accepted) continue;
-    if (std::ranges::count(absent_values, plain_name(cell)) == 0) {
+    if (!is_among(cell, absent_values) && !(column.is_checked && is_among(cell, dashes))) {
       if (!column.is_checked) refuse_cell(column, "spikemux would not use it");
       const std::string objection = objection_to(header_.titles[column.position], cell);
       if (!objection.empty()) refuse_cell(column, objection);

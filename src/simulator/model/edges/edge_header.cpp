@@ -164,6 +164,30 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
   }
 }
 
+bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header) {
+  const auto namesake = [&](const EdgeTitle& title) {
+    return std::ranges::find_if(header.titles, [&](const EdgeTitle& each) {
+      return title.name.empty() ? each.text == title.text : each.name == title.name;
+    });
+  };
+  const auto is_its_own = [&](const EdgeTitle& title) {
+    const bool is_plural = title.unit == "s" && title.text.size() == title.name.size() + 1;
+    return is_plural || namesake(title) == header.titles.end();
+  };
+  if (std::ranges::any_of(earlier.titles, is_its_own)) return false;
+  for (const EdgeTitle& title : earlier.titles) {
+    EdgeTitle& later = *namesake(title);
+    if (title.unit.empty() || title.unit == later.unit) continue;
+    if (later.unit.empty()) {
+      later = title;
+    } else {
+      header.fault = fmt::format("{} has another unit in line {}; remove the header that is wrong",
+                                 in_quotes(later.text), earlier.line);
+    }
+  }
+  return true;
+}
+
 ColumnOrder EdgeHeader::order() const {
   ColumnOrder order = edge_columns;
   std::ranges::sort(order, {}, [&](std::string_view name) {

@@ -40,6 +40,10 @@ EdgeHeader read_edge_header(std::string_view line, std::uint64_t number);
 /// if any word is neither such a unit nor known to be none.
 void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& header);
 
+/// For a header that replaces an `earlier` one above the same rows. If that has no title of its own, it was
+/// no sentence, so its units still count. Returns whether it was such a one.
+bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header);
+
 /// Empty unless the four names follow each other somewhere in `text`.
 std::optional<ColumnOrder> listed_columns(std::string_view text);
 

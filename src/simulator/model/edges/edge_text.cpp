@@ -31,6 +31,11 @@ bool is_like_an_error(std::string_view cell) {
          cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ/0!?", 1) == none;
 }
 
+bool is_repeated(const EdgeHeader& comment, const EdgeHeader& later) {
+  return comment.is_marked &&
+         std::ranges::equal(comment.titles, later.titles, {}, &EdgeTitle::text, &EdgeTitle::text);
+}
+
 std::size_t width_of(const EdgeHeader& header) { return header.titles.size(); }
 
 }  // namespace
@@ -81,8 +86,10 @@ bool EdgeText::may_hold_row(std::string_view line) {
     if ((has_header() && fits(header_)) || std::ranges::any_of(offers_, fits)) lines_.refuse(comment_or_row);
     if (const auto order = listed_columns(line)) listed_orders_.emplace(*order, lines_.line_number());
     const std::string_view unmarked = line.substr(std::min(line.find_first_not_of("#% \t"), line.size()));
+    const EdgeHeader own = offers_.empty() ? EdgeHeader() : read_edge_header(line, lines_.line_number());
     for (EdgeHeader& above : offers_) {
-      if (!read_numbers(unmarked, above)) take_units(unmarked, lines_.line_number(), above);
+      if (!is_repeated(above, own) && !read_numbers(unmarked, above))
+        take_units(unmarked, lines_.line_number(), above);
     }
   } else if (std::ranges::any_of(offers_, [&](const EdgeHeader& each) { return read_numbers(line, each); })) {
     return true;
@@ -100,17 +107,20 @@ bool EdgeText::may_hold_row(std::string_view line) {
   return false;
 }
 
-void EdgeText::offer(const EdgeHeader& header) {
+void EdgeText::offer(EdgeHeader header) {
+  const auto is_replaced = [&](const EdgeHeader& earlier) {
+    return !header.is_marked || is_repeated(earlier, header);
+  };
+  for (const EdgeHeader& earlier : offers_) {
+    if (is_replaced(earlier) && take_over_units(earlier, header) && !earlier.fault.empty())
+      lines_.refuse_at(earlier.line, earlier.fault);
+  }
+  std::erase_if(offers_, is_replaced);
   if (!header.is_marked) {  // It can be nothing but a header.
     if (!header.fault.empty()) lines_.refuse(header.fault);
     header_ = {};
-    offers_.clear();
     listed_orders_.clear();
   }
-  const auto is_repeated = [&](const EdgeHeader& earlier) {
-    return std::ranges::equal(header.titles, earlier.titles, {}, &EdgeTitle::text, &EdgeTitle::text);
-  };
-  std::erase_if(offers_, [&](const EdgeHeader& each) { return each.is_marked && is_repeated(each); });
   std::ranges::move(layouts_under(header), std::back_inserter(offers_));
   if (offers_.size() > most_lines_without_rows)
     lines_.refuse("too many comments look like headers; remove them");

@@ -26,7 +26,7 @@ class EdgeText {
   bool has_header() const { return header_.line != 0; }
   bool read_numbers(std::string_view line, const EdgeHeader& header);
   bool may_hold_row(std::string_view line);
-  void offer(const EdgeHeader& header);
+  void offer(EdgeHeader header);
   void choose_header(std::string_view row);
   bool may_be_row(std::string_view comment, const EdgeHeader& header);
   void check_lines_above();

@@ -16,7 +16,7 @@ constexpr std::string_view units[] = {"ms",    "msec", "s",  "sec", "us", "\u00b
 /// last two lines are NEST's and SONATA's.
 // clang-format off
 constexpr std::string_view harmless_titles[] = {
-    "", "id", "index", "label", "note", "notes", "comment", "comments", "remark", "remarks", "distance",
+    "id", "index", "label", "note", "notes", "comment", "comments", "remark", "remarks", "distance",
     "port", "sizeof", "synapseid", "synapsemodelid", "targetthread",
     "edgeid", "edgetypeid", "edgegroupid", "edgegroupindex"};
 // clang-format on
@@ -52,7 +52,8 @@ bool EdgeTitle::is_further() const { return !is_one_of(name, edge_columns); }
 
 bool EdgeTitle::is_harmless() const {
   // pandas calls a column without a title Unnamed: 0.
-  return text.starts_with("Unnamed: ") || is_one_of(plain_name(text), harmless_titles);
+  return without_blanks(text).empty() || text.starts_with("Unnamed: ") ||
+         is_one_of(plain_name(text), harmless_titles);
 }
 
 bool is_unit(std::string_view word) { return is_one_of(plain_name(word), units); }
