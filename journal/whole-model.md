@@ -12,7 +12,7 @@ Nothing is merged. The branch runs its file, with its own `--set` on top. What r
 - A file with the `copy_id` of the origin's model is taken as it is.
 - Otherwise each value in which the origin's model differs from the origin's file must be in the new file, or be given by `--set`.
 - A list whose sections `--set` has added, removed or renamed counts as one value.
-- If the origin's file is unknown (up to 0.3.0), or was itself a marked copy that the new file does not share, every value of the origin counts. Otherwise the first file would undo, two branches later, what a copy had kept.
+- If the origin's file is unknown (up to 0.3.0), or it and the new file differ in their marks, every difference counts, also a section or key that only the new file has. Otherwise an older file would undo what a later `--set` had [changed](bugs/1423-an-ancestors-copy-undoes-a-set.md) or [removed](bugs/1426-the-first-file-brings-a-stimulus-back.md).
 - A script's changes count as `--set` does. The manual used to warn that a kept run's own file undoes them.
 
 The seed and the edge files still come from the origin. A branch cannot change them, so a wrong choice ends in a refusal.

@@ -213,7 +213,12 @@ def test_from_a_folder_of_the_last_release(lab):
     stimulated = earlier_model(lab)
     stimulated.write_text(stimulated.read_text() + LATE_STIMULI)
     shutil.copytree(ROOT / "tests/data/release-0.2.1/saved", lab.path / "warm")
-    lab.call("branch", "warm", "--out", "run", "--model", stimulated, ACCEPT)
+    # That release did not keep its file, so its --set may have removed these stimuli.
+    refusal = lab.call("branch", "warm", "--out", "run", "--model", stimulated, ACCEPT, expect=2).stderr
+    assert "the origin has no such section" in refusal and "--out START" in refusal
+    lab.call("branch", "warm", "--out", "start", ACCEPT)
+    (lab.path / "copy.toml").write_text((lab.path / "start/model/model.toml").read_text() + LATE_STIMULI)
+    lab.call("branch", "start", "--out", "run", "--model", "copy.toml", ACCEPT)
     assert lab.report()["first_step"] == 602
     lab.check(model=stimulated)
 

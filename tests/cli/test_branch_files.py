@@ -48,6 +48,10 @@ def edited(text, key, value):
     return re.sub(rf"\b({key.rpartition('.')[2]} = )\d+", rf"\g<1>{value}", text)
 
 
+def mark_of(text):
+    return re.findall("copy_id = .*", text)
+
+
 def weights(lab, folder):
     rows = lab.call("weights", folder, "--synapse-type", "static_synapse").stdout.split()[1:]
     return [float(row.split(",")[2]) for row in rows]
@@ -107,18 +111,25 @@ def test_a_drawn_chain_of_branches_has_the_values_that_were_written_last(lab, dr
     meant = {key: values[0] for key, values in choices.items()}
     numbers = [key for key in choices if not key.endswith("gain")]
     is_cut = False
-    for number in range(8):
-        way = draw.choice(["no file", "first file", "run's copy"]) if number else "run"
+    own = given = MODEL
+    ways = ["no file", "own file", "edited own file", "run's copy", "ancestor's copy"]
+    for number in range(12):
+        way = draw.choice(ways) if number else "run"
         words = ["branch", number - 1] if number else ["run", write(lab, "m.toml", MODEL)]
         words += ["--out", number, "--duration", number + 1, "--threads", 1]
-        if way == "run's copy":
-            text = text_of(lab, number - 1)
-            for key in draw.sample(numbers, 2):
-                meant[key] = draw.choice(choices[key])
-                text = edited(text, key, meant[key])
-            words += ["--model", write(lab, "copy.toml", text)]
-        if way == "first file":
-            words += ["--model", "m.toml"]
+        if way not in ("run", "no file"):
+            text = own
+            if way.endswith("copy"):
+                text = text_of(lab, number - 1 if way == "run's copy" else draw.randrange(number))
+            for key in draw.sample(numbers, 2 if way in ("run's copy", "edited own file") else 0):
+                text = edited(text, key, draw.choice(choices[key]))
+            # Any other value is asked for, and the printed options keep it.
+            for key in numbers:
+                is_an_edit = mark_of(text) == mark_of(given) and value_in(given, key) == meant[key]
+                if is_an_edit or mark_of(text) == mark_of(text_of(lab, number - 1)):
+                    meant[key] = value_in(text, key)
+            own, given = own if way.endswith("copy") else text, text
+            words += ["--model", write(lab, "next.toml", text)]
         for key in draw.sample(sorted(choices), draw.randrange(3)):
             meant[key] = draw.choice(choices[key])
             words += ["--set", f"{key}={meant[key]}"]
@@ -126,7 +137,7 @@ def test_a_drawn_chain_of_branches_has_the_values_that_were_written_last(lab, dr
             is_cut = not is_cut
             words += ["--set", f"projection.0.gain={{ set = {LESION if is_cut else []} }}"]
         if (done := lab.call(*words, expect=None)).returncode != 0:
-            assert way == "first file", done.stderr
+            assert way not in ("no file", "run's copy"), done.stderr
             lab.call(*words, *keeping(done.stderr))
         ran = {key: value_in(text_of(lab, number), key) for key in numbers}
         cut, other = weights(lab, number)

@@ -355,6 +355,36 @@ def test_a_branch_may_remove_many_stimuli_before_one_with_draws(lab, written):
     assert own == other != []
 
 
+@pytest.mark.parametrize("draws", ["by-position", "by-name"])
+def test_a_branch_retires_a_written_stream_that_it_only_keeps(lab, draws):
+    way = ("--set", f"simulation.draws={draws}")
+    lab.call("run", write(lab, frozen_noise("a", 7), "parrot_neuron"), "--out", "run", "--duration", 10, *way)
+    lab.call("branch", "run", "--out", "trial", "--duration", 20, "--set", "stimulus.a.stream=2000")
+    text = (lab.path / "trial/model/model.toml").read_text()
+    (lab.path / "edited.toml").write_text(text.replace("draws]\nstream = 2000", "draws]\nstream = 3000"))
+    lab.call("branch", "trial", "--out", "file", "--duration", 40, "--model", "edited.toml")
+    lab.call("branch", "trial", "--out", "set", "--duration", 40, "--set", "stimulus.a.draws.stream=3000")
+    assert "stream = 2000" not in (lab.path / "file/model/model.toml").read_text()
+    lab.call("plan", "file/model/model.toml")
+    assert rows(lab, "spikes", "file") == rows(lab, "spikes", "set") != []
+
+
+def test_a_passed_low_stream_beside_draws_survives_the_removal_of_stimuli(lab):
+    last = frozen_noise("d", 20) + "stream = 3\n"
+    others = "".join(frozen_noise(n, n).replace('"A"', '"B"') for n in (10, 11, 12))
+    models = [lab.path / name for name in ("all.toml", "last.toml")]
+    for model, text in zip(models, (others + last, last), strict=True):
+        whole = (lab.path / write(lab, text, "parrot_neuron")).read_text()
+        model.write_text("passed_streams = [3]\n" + whole)
+    lab.call("run", models[0], "--out", "run", "--duration", 10)
+    done = lab.call("branch", "run", "--out", "branch", "--model", models[1], "--duration", 40)
+    assert "stream = 3" not in (lab.path / "branch/model/model.toml").read_text()
+    assert "stream" not in done.stderr
+    lab.call("resume", "run", "--duration", 40)
+    own, other = (rows(lab, "spikes", each, "--population", "A") for each in ("run", "branch"))
+    assert own == other != []
+
+
 def test_a_silenced_later_twin_stays_behind_the_first(lab):
     later = poisson_twin("B", 1).replace("poisson", "inhomogeneous_poisson")
     first, silent = poisson_twin("A", 3), later.replace("rate = 900", "rate_times = [20]\nrate_values = [0]")

@@ -180,7 +180,10 @@ def test_a_failed_stat_drops_nothing_of_an_origins_past(lab, origins_end, file):
 def test_a_failed_stat_drops_no_option_of_an_origin(lab):
     option = ("--set", "recorder.V.neurons=5")
     origin = plain(lab, "--seed", 5, *option)
-    branching(lab, origin, "--model", GIVEN, *option).fail_each("plain/model/given.toml", calls=["stat"])
+    for answer, status in ((), 2), (option, 0):  # Neither may the question be lost, nor the seed.
+        sweep = branching(lab, origin, "--model", GIVEN, *answer)
+        assert sweep.statuses == [status]
+        sweep.fail_each("plain/model/given.toml", calls=["stat"])
 
 
 def test_a_failed_read_of_an_origins_model_crashes_no_branch(lab):

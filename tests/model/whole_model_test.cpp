@@ -219,6 +219,50 @@ TEST(WholeModel, ALaterBranchAsksAgain) {
   EXPECT_TRUE(copied.open_values(run.marked(params("I_e = 4"))).empty());
 }
 
+TEST(WholeModel, AnAncestorsCopyUndoesNoOptionThatWentBackToTheFirstFile) {
+  const StoredCopy warm(params("I_e = 4"), {"population.X.params.I_e=6"});
+  const StoredCopy rest(params("I_e = 4"), {"population.X.params.I_e=4"}, &warm);
+  const auto open = rest.open_values(warm.marked(params("I_e = 6")));
+  ASSERT_EQ(open.size(), 1);
+  EXPECT_EQ(open[0].assignment, "population.X.params.I_e=4");
+}
+
+TEST(WholeModel, TheFirstFileBringsNothingBackThatACopyLacked) {
+  for (const auto& [first, option, left, key] :
+       {std::array<std::string, 4>{stimuli({a + "rate = 5"}), "stimulus=[]", two_populations, "stimulus.a"},
+        {recorder("R", 1), "recorder=[]", two_populations, "recorder.R"},
+        {stimuli({a + "stop = 5"}), "stimulus=[{ name = 'a', model = 'poisson_generator', target = 'E' }]",
+         stimuli({"name = 'a'"}), "stimulus.a.stop"},
+        {params("I_e = 4"), "population.X.params={}", params(""), "population.X.params.I_e"}}) {
+    const StoredCopy run(first, {option}), copied(run.marked(left), {}, &run);
+    const auto open = copied.open_values(first);
+    ASSERT_EQ(open.size(), 1) << option;
+    EXPECT_EQ(open[0].key, key);
+    EXPECT_TRUE(copied.open_values(first, {option}).empty()) << option;
+    EXPECT_TRUE(copied.open_values(left, {"population.E.params.tau_m=5"}).empty()) << option;
+  }
+}
+
+TEST(WholeModel, AStimulusWithDrawsNeitherHoldsNorTakesAPosition) {
+  for (const Texts& all : {Texts{"stream = 1", "draws.stream = 1000"},
+                           Texts{"rate = 1", "target = 'P', stream = 0, draws.stream = 0"}}) {
+    const std::string text = stimuli(all);
+    EXPECT_EQ(StoredCopy(text, {}).branch(text).digest, parse_model(text, "m.toml").digest) << text;
+  }
+}
+
+TEST(WholeModel, ByNameEachStreamButZeroGivesDrawsOtherNoise) {
+  const auto text = [](const std::string& keys) {
+    return stimuli({a + "rate = 1", b + "draws.stream = 9" + keys});
+  };
+  const Texts by_name = {"simulation.draws=by-name"};
+  const StoredCopy run(text(""), by_name);
+  for (const Stream stream : {0, 1, 2}) {
+    const Model branch = run.branch(text(fmt::format(", stream = {}", stream)), by_name);
+    EXPECT_EQ(branch.stimuli[1].draws.value().stream, stream == 0 ? 9 : stream);
+  }
+}
+
 std::vector<Stream> streams_of(const Model& model) {
   std::vector<Stream> streams(model.stimuli.size());
   std::ranges::transform(model.stimuli, streams.begin(), &Stimulus::stream);

@@ -87,7 +87,12 @@ class OpenValues {
     if (knows_given_ && !std::ranges::equal(written, before, are_equal, name_of, name_of))
       return add_list(list, before, now);
     for (const auto& [old, at] : pair_sections(kind, before, now)) {
-      if (!old) continue;
+      if (!old) {
+        if (!knows_given_)
+          found_.push_back(
+              {name_section(kind, *now[at.value()], at.value()), "the origin has no such section"});
+        continue;
+      }
       const Versions section = {knows_given_ ? written[*old] : nullptr, before[*old],
                                 at ? now[*at] : nullptr};
       if (at) {
@@ -132,29 +137,34 @@ class OpenValues {
 
   void add_section(const Place& place, const Versions& section) {
     if (assigned_.contains(place.by_position)) return;
-    std::set<std::string_view> keys;
-    for (const toml::node* version : {section.given, section.ran}) {
-      if (const toml::table* table = toml::node_view(version).as_table()) {
-        for (const auto& entry : *table) keys.insert(entry.first.str());
-      }
-    }
-    for (const std::string_view key : keys) {
+    for (const std::string_view key : keys_of(section)) {
       if (std::ranges::count(unasked_keys, key) == 0) add_value(place, key, section[key]);
     }
   }
 
+  /// Those that may have been changed. If the origin's file is of no help, so may any that the origin lacks.
+  std::set<std::string_view> keys_of(const Versions& tables) const {
+    std::set<std::string_view> keys;
+    for (const toml::node* version : {knows_given_ ? tables.given : tables.now, tables.ran}) {
+      if (const toml::table* table = toml::node_view(version).as_table()) {
+        for (const auto& entry : *table) keys.insert(entry.first.str());
+      }
+    }
+    return keys;
+  }
+
   void add_value(const Place& table, std::string_view key, const Versions& value) {
     const Place place = table / key;
-    if (are_equal(value.given, value.ran) || assigned_.contains(place.by_position)) return;
+    if ((knows_given_ && are_equal(value.given, value.ran)) || assigned_.contains(place.by_position)) return;
     if ((place.is_sure || place.keeps_name) && are_equal(value.ran, value.now)) return;
-    const toml::table* parts = toml::node_view(value.ran).as_table();
     const Versions distribution = value["distribution"];
     // The numbers of a ratio mean nothing apart.
-    const bool has_parts = parts != nullptr && !key.starts_with("gain") && key != "rescale" &&
-                           (key == "params" || (toml::node_view(value.now).is_table() &&
-                                                are_equal(distribution.ran, distribution.now)));
+    const bool has_parts =
+        key == "params" ||
+        (!key.starts_with("gain") && key != "rescale" && toml::node_view(value.ran).is_table() &&
+         toml::node_view(value.now).is_table() && are_equal(distribution.ran, distribution.now));
     if (has_parts && goes_by_parts(value)) {
-      for (const auto& entry : *parts) add_value(place, entry.first, value[entry.first]);
+      for (const std::string_view part : keys_of(value)) add_value(place, part, value[part]);
       return;
     }
     OpenValue& open = found_.emplace_back(
@@ -195,9 +205,10 @@ std::vector<OpenValue> list_open_values(const Model& origin, const std::filesyst
   toml::table branch = load_document(file, {});
   if (have_one_mark(ran, branch)) return {};
   toml::table given = inheritance.given ? load_document(*inheritance.given, {}) : toml::table();
-  // If the origin's file was a copy of a run's model, it may have the values of that run's options.
+  // A copy of a run's model has the values of that run's options. So the origin's file shows what this one
+  // lacks only if both are copies of one model, or both are none.
   const bool knows_given =
-      inheritance.given && (!given.contains(copy_mark_key) || have_one_mark(given, branch));
+      inheritance.given && are_equal(given.get(copy_mark_key), branch.get(copy_mark_key));
   if (!knows_given) given.clear();
   OpenValues open(origin, make_branch_model(file, overrides, branch), knows_given);
   for (toml::table* document : {&given, &ran, &branch}) {

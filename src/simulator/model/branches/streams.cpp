@@ -29,13 +29,14 @@ bool has_written_stream_beside_draws(const toml::table* stimulus) {
 }
 
 /// Gives the lowest free one in place of a stream that `draws` overrule, and that the model would refuse.
-void retire_stream(toml::table& stimulus, const std::vector<toml::table*>& all) {
+/// By name that is 0, which any number of stimuli may have.
+void retire_stream(toml::table& stimulus, const std::vector<toml::table*>& all, bool by_name) {
   const auto own = stimulus["stream"].value_or(std::int64_t{0});
   if (own <= std::ssize(all) || own == stream_of_draws(stimulus).value_or(own)) return;
   std::set<std::int64_t> taken;
   for (std::int64_t at = 0; at < std::ssize(all); ++at) taken.insert((*all[at])["stream"].value_or(at));
   std::int64_t unused = 0;
-  while (taken.contains(unused)) ++unused;
+  while (!by_name && taken.contains(unused)) ++unused;
   stimulus.insert_or_assign("stream", unused);
 }
 
@@ -56,9 +57,11 @@ void list_passed_streams(const std::vector<toml::table*>& stimuli, const std::se
 
 void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& ran,
                   const std::vector<toml::table*>& now) {
-  std::set<std::int64_t> taken;
+  std::set<std::int64_t> taken, in_use;  // A stimulus with draws makes no use of its stream.
   for (const toml::table* stimulus : now) {
-    if (const auto stream = (*stimulus)["stream"].value<std::int64_t>()) taken.insert(*stream);
+    const auto stream = (*stimulus)["stream"].value<std::int64_t>();
+    if (stream) taken.insert(*stream);
+    if (stream && !stimulus->contains("draws")) in_use.insert(*stream);
   }
   std::vector<std::size_t> open;
   for (const auto& [before, at] : pairs) {
@@ -68,7 +71,8 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
       continue;
     }
     const auto stream = static_cast<std::int64_t>(*before);
-    if (!taken.insert(stream).second) {
+    taken.insert(stream);
+    if (in_use.contains(stream) && !now[*at]->contains("draws")) {
       throw InputError(fmt::format(
           "{}: this stimulus keeps the stream {} that it had in the origin, so no other may have it",
           origin_of(now[*at]->source()), stream));
@@ -87,10 +91,10 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
   }
 }
 
-void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
+void pass_new_streams_to_draws(toml::table& origin, bool by_name, toml::table& document) {
   const std::vector<toml::table*> now = sections_of(document, "stimulus");
   for (toml::table* stimulus : now) {
-    if (!has_written_stream_beside_draws(stimulus)) retire_stream(*stimulus, now);
+    if (!has_written_stream_beside_draws(stimulus)) retire_stream(*stimulus, now, by_name);
   }
   document.erase(passed_streams_key);
   if (std::ranges::none_of(now, has_written_stream_beside_draws))
@@ -101,10 +105,11 @@ void pass_new_streams_to_draws(toml::table& origin, toml::table& document) {
   for (const auto& [before, at] : pair_sections("stimulus", ran, now)) {
     if (!before || !at || !has_written_stream_beside_draws(now[*at])) continue;
     toml::table& stimulus = *now[*at];
-    const std::int64_t old = (*ran[*before])["stream"].value_or(static_cast<std::int64_t>(*before));
+    const std::int64_t old =
+        (*ran[*before])["stream"].value_or(by_name ? 0 : static_cast<std::int64_t>(*before));
     const std::int64_t stream = stimulus["stream"].value<std::int64_t>().value_or(old);
     if (stream == old) {
-      retire_stream(stimulus, now);
+      retire_stream(stimulus, now, by_name);
       kept.insert(&stimulus);
     }
     if (stream == old || stream_of_draws(stimulus) != stream_of_draws(*ran[*before])) continue;

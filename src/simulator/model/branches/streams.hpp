@@ -14,6 +14,6 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
 /// branch has changed their stream as well. Throws InputError if other `draws` have it.
 /// A high `stream` that is only kept from the origin asks for nothing, and so becomes a low one.
 /// The document lists all that ask for nothing more as `passed_streams`, so that a copy of it is not refused.
-void pass_new_streams_to_draws(toml::table& origin, toml::table& document);
+void pass_new_streams_to_draws(toml::table& origin, bool by_name, toml::table& document);
 
 }  // namespace spikemux::sim

@@ -1,5 +1,4 @@
 #include "simulator/model/branches/whole_model.hpp"
-#include "simulator/model/sections/named_draws.hpp"
 
 #include "base/reading.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
@@ -9,6 +8,7 @@
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/population_names.hpp"
+#include "simulator/model/sections/named_draws.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -95,8 +95,9 @@ AssignedKeys make_branch_model(const Path& file, const ModelOverrides& overrides
   if (has_own_file) keep_network(file, inheritance, origin, document);
   AssignedKeys assigned = apply_overrides(overrides, document);
   take_population_names(origin, document);
-  if (has_own_file && !asks_for_draws_by_name({origin, "the model"})) keep_noise(origin, document);
-  pass_new_streams_to_draws(origin, document);
+  const bool by_name = asks_for_draws_by_name({origin, "the model"});
+  if (has_own_file && !by_name) keep_noise(origin, document);
+  pass_new_streams_to_draws(origin, by_name, document);
   list_placed_streams(document);
   if (inheritance.keeps_trains) keep_twins_trains(origin, overrides.quirks, document);
   return assigned;
