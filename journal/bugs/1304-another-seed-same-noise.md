@@ -11,6 +11,6 @@ Draws that had one seed in the script still share one, so its repeated trials st
 
 A plain offset from the first seed would have needed one key. But for a script with the seeds 1, 2, 3, the runs with `--seed 1` and `2` would then have shared two trials' noise.
 
-Models that 0.8.2 wrote cannot be told from a user's `draws.seed`, and must be written again. Values that a model lists are no draws, and neither are the positions from which the script worked out such values.
+Models that 0.8.2 wrote cannot be told from a user's `draws.seed`, and must be written again. For the values that a model lists, see [bug 1425](1425-another-seed-keeps-listed-draws.md).
 
 **Test.** `tests/python/test_nest_seeds.py`.

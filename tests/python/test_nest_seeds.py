@@ -62,3 +62,50 @@ def test_a_seed_that_the_user_gives_to_draws_stays(model, tmp_path):
         stimulus["draws"]["seed"] = 5
     one, other = (drawn(model, tmp_path / str(seed), seed=seed) for seed in (1, 2))
     assert one["spikes"] == other["spikes"] != []
+
+
+FEW = """import nest
+nest.rng_seed = 7
+cells = nest.Create("iaf_psc_exp", 20, params={"I_e": nest.random.uniform(400, 900)})
+others = nest.Create("iaf_psc_exp", 20, params={"I_e": 400 + nest.random.exponential(300)})
+nest.Connect(cells, others, {"rule": "fixed_indegree", "indegree": 2}, {"weight": 0.0})
+MORE
+recorder = nest.Create("spike_recorder")
+nest.Connect(cells + others, recorder)
+nest.Simulate(50)
+print(*recorder.events["times"].round(1))
+"""
+
+
+@pytest.mark.parametrize("more", ["", "nest.rng_seed = 8; cells.I_e = nest.random.uniform(500, 900)"])
+def test_each_seed_changes_the_parameters_of_a_small_population(more, tmp_path):
+    script = FEW.replace("MORE", more)
+    run_text(script, "--write-model", "m.toml", folder=tmp_path)
+    own, one, other = (
+        spikemux.run(tmp_path / "m.toml", tmp_path / str(seed), seed=seed, progress=False).spikes()
+        for seed in (None, 1, 2)
+    )
+    scripts = map(float, run_text(script, folder=tmp_path).stdout.split())
+    assert own.times_ms.round(1).tolist() == sorted(scripts)
+    for is_of_others in False, True:
+        trials = {tuple(each.times_ms[(each.ids > 20) == is_of_others]) for each in (own, one, other)}
+        assert len(trials) == 3
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        "cells[:5].C_m = nest.random.uniform(200, 300)",
+        "cells[0].I_e = 0.0",
+        "others.I_e = cells.I_e",
+        "cells.V_m = nest.random.uniform(-70, -60); cells[0].V_m = -70.0",
+        "nest.Create('dc_generator', params={'amplitude': nest.random.uniform()})",
+        "cells.C_m = nest.random.uniform(200, 300).GetValue()",
+        "found = nest.GetConnections(cells, others); found.weight = [1.0 * each for each in found.source]",
+    ],
+)
+def test_another_seed_is_refused_if_it_would_keep_listed_draws(more, tmp_path):
+    run_text(FEW.replace("MORE", more), "--write-model", "m.toml", folder=tmp_path)
+    spikemux.plan(tmp_path / "m.toml", seed=7)
+    with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:6; "):
+        spikemux.run(tmp_path / "m.toml", tmp_path / "run", seed=1, progress=False)

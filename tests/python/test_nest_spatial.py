@@ -84,7 +84,9 @@ def test_another_seed_moves_no_positions_from_which_a_written_model_has_values(u
     nest.Connect(layer, layer, IN_DISC, {"weight": distance, "delay": 1 + distance})
     USES[use](layer)
     nest.Simulate(1)
-    run = spikemux.run(tmp_path / "model.toml", tmp_path / "run", seed=5, progress=False)
+    model = spikemux.Model.load(tmp_path / "model.toml")
+    assert bool(model.document.pop("listed_draws", None)) == (use != "none")  # As its refusal offers.
+    run = spikemux.run(model, tmp_path / "run", seed=5, progress=False)
     rows = call("positions", run.folder / "model/model.toml").splitlines()[1:]
     assert (np.loadtxt(rows, delimiter=",")[:, 1:].tolist() == nest.GetPosition(layer)) == (use != "none")
 

@@ -85,7 +85,7 @@ class DelayRange:
             if np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
                 return bound
         if link.rule is None:
-            return self._bound(self._listing.listed(link), end)
+            return self._bound(self._listing.listed_for_bounds(link), end)
         drawn = self._listing.census(link).delay_steps
         assert drawn is not None
         return drawn[end]

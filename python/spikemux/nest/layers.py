@@ -32,11 +32,15 @@ class Layer:
         """Raises if the program rejects the positions."""
         _ = self._answer
 
+    @property
+    def is_pinned(self) -> bool:
+        """A written model lists what was worked out from drawn positions, so no seed may move those."""
+        return bool(self.is_read and self.keys.get("draws"))
+
     def written_keys(self) -> Table:
-        """A written model lists what was worked out from drawn positions, so `--seed` must not move those."""
-        draws = self.keys.get("draws")
-        if not (self.is_read and draws):
+        if not self.is_pinned:
             return self.keys
+        draws = self.keys["draws"]
         seed = self._seed if draws["later_seed"] is None else draws["later_seed"]
         return self.keys | {"draws": {"seed": seed, "stream": draws["stream"]}}
 

@@ -48,6 +48,17 @@ class Listing:
 
     def listed(self, link: Link) -> Link:
         """The link itself if the program draws nothing of it, or else a copy with what it draws."""
+        self._note_use(link)
+        return self.listed_for_bounds(link)
+
+    def _note_use(self, link: Link) -> None:
+        has_draws = link.rule is not None and link.pairing == "random"
+        is_random = any(isinstance(each, Parameter) and each.is_random for each in link.values.values())
+        if self._settings.listed_draws and (has_draws or is_random):
+            self._settings.listed_draws.note()
+
+    def listed_for_bounds(self, link: Link) -> Link:
+        """The same, where the script does not get to see it."""
         if link not in self._drawn and not link.is_listed:
             self._drawn[link] = (
                 self._draw_values(link) if link.rule is None else self._draw(link, link.sources, link.targets)
@@ -58,6 +69,7 @@ class Listing:
         """None if the link can be listed whole, or has learned."""
         if link.rule is None or link.expected <= MOST_LISTED or (link.learns and self._settings.step > 0):
             return None
+        self._note_use(link)
         return Snapshot(**vars(self._draw(link, sources, targets)), whole=link, values_then=link.values)
 
     def forget(self, link: Link) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 from ..model import Model
 from ..runs import plan
 from .further_models import mark_as_written, refuse_users_file
+from .listed_draws import ListedDraws
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
 from .settings import Settings
@@ -22,6 +23,7 @@ class ModelWriter:
     def __init__(self, file: Path, nodes: Nodes, settings: Settings) -> None:
         self._first_file = file
         self._settings = settings
+        self._listed = settings.listed_draws = ListedDraws()
         self._nodes = nodes
         self._files = ModelFiles(nodes)
         self._stages: list[Stage] = []
@@ -55,12 +57,17 @@ class ModelWriter:
         model = Model()
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
         document = with_nest_ids(stage.document, self._nodes)
+        seed = document["simulation"]["seed"]
+        for each in self._nodes.populations:
+            if each.layer and each.layer.is_pinned:
+                self._listed.note(next(iter(each.lines)))
         populations = [
-            keys | {"positions": each.layer and each.layer.written_keys()}
+            self._listed.with_laws(keys, seed) | {"positions": each.layer and each.layer.written_keys()}
             for keys, each in zip(document["population"], self._nodes.populations, strict=False)
         ]
         simulation = document["simulation"] | duration
         model.document = document | {"simulation": simulation, "population": populations}
+        model.document["listed_draws"] = self._listed.table(seed)
         file = self._files.save(model, self._file(number).absolute())
         if number > 0:
             mark_as_written(file)

@@ -1,6 +1,7 @@
 """The neurons of one `Create`, which become one population."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import cache, partial
 from typing import Any
 
@@ -13,8 +14,9 @@ from ..nest_rules.sections import list_params, merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
-from .laws import expression_law
+from .laws import Law, expression_law
 from .layers import Layer
+from .listed_draws import FIRST_STREAM
 from .parameters import Parameter
 from .ports import Lists, Ports
 from .settings import Settings
@@ -64,6 +66,8 @@ class Neurons:
                     value = value.with_law(value.law or expression_law(value.text))
                 if value.law and is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE):
                     value = value.with_draws(settings.draws("value", self.first_id))
+                elif is_whole and value.is_random and settings.listed_draws:
+                    value = self._drawn_beside_law(key, value, settings)
                 else:
                     value = value.draw(settings.rng, len(offsets))
             changed[key] = value
@@ -74,6 +78,30 @@ class Neurons:
                 column[offsets] = changed[key]
             return changed | columns
         return changed
+
+    def _drawn_beside_law(self, key: str, value: Parameter, settings: Settings) -> NDArray[Any]:
+        """The same values as ever, for a written model. Under another seed, the program draws them."""
+        listed, seeding = settings.listed_draws, settings.seeding
+        assert listed is not None
+        listed.stop_watching()
+        values = value.draw(seeding.rng, self.size)
+        law = value.law or expression_law(value.text)
+        if law is None or np.ndim(merged(values)) == 0:  # A single number could not be told from a later one.
+            listed.note()
+            return values
+        draws = partial(settings.draws_of, FIRST_STREAM + seeding.take_streams("listed", 1), self.first_id)
+
+        def written(own: Law) -> Any:
+            return replace(own, draws=draws(seeding)).file_value()
+
+        listed.add_law(self.name, key, values, partial(written, law))
+        return values
+
+    def _note_use(self, key: str, settings: Settings) -> None:
+        if settings.listed_draws and isinstance(self.values[key], Parameter):
+            settings.listed_draws.note()
+        elif settings.listed_draws:
+            settings.listed_draws.note_use(self.name, key, self.values[key])
 
     def _check_demands(self, offsets: NDArray[Any], changed: Table, lists: Lists) -> None:
         def value_of(key: str) -> Any:
@@ -91,6 +119,7 @@ class Neurons:
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         if self.ports and key in self.ports.lists:
             return self.ports.get(offsets, key)
+        self._note_use(key, settings)
         value = self.values[key]
         if draws := self.draws(key, settings):
             value = draws()
@@ -105,6 +134,7 @@ class Neurons:
         return self._draws[key][1]
 
     def _listed(self, key: str, settings: Settings) -> NDArray[Any]:
+        self._note_use(key, settings)
         value = self.values[key]
         if draws := self.draws(key, settings):
             return draws().copy()

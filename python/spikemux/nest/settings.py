@@ -11,6 +11,7 @@ import numpy as np
 from ..model import Table
 from .conversion import single
 from .errors import NESTError, say, unsupported
+from .listed_draws import ListedDraws
 from .seeding import Draws, Seeding, Train
 
 NEST_VERSION = "3.11.0"  # Of the NEST whose interface and defaults these are.
@@ -91,6 +92,7 @@ class Settings:
         self.values: Table = _ALL | {key: (before_reset or _ALL)[key] for key in _LASTING}
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])
+        self.listed_draws: ListedDraws | None = None  # Only if the model is written.
         self._model_seed: int | None = None
         self._delay_limits: tuple[int, int] | None = None
         given = {key: os.environ[name] for key, name in _VARIABLES.items() if name in os.environ}
@@ -156,6 +158,8 @@ class Settings:
     @property
     def rng(self) -> np.random.Generator:
         """For the draws that NumPy makes."""
+        if self.listed_draws:
+            self.listed_draws.watch(self.seeding.rng)
         return self.seeding.rng
 
     @property
@@ -209,8 +213,8 @@ class Settings:
         """The next of a kind: of a value, of wiring or of noise."""
         return self.draws_of(self.seeding.take_streams(kind, streams), first_id)
 
-    def draws_of(self, stream: int, first_id: int) -> Draws:
-        first, last = self.model_seed(), self.seeding.seed
+    def draws_of(self, stream: int, first_id: int, seeding: Seeding | None = None) -> Draws:
+        first, last = self.model_seed(), (seeding or self.seeding).seed
         return Draws(None if last == first else (first, last), stream, first_id)
 
     def train(self, owner: Hashable) -> Train:

@@ -7,6 +7,7 @@
 #include "simulator/model/by_source.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/edge_store.hpp"
+#include "simulator/model/sections/listed_draws.hpp"
 #include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/old_places.hpp"
 #include "simulator/model/sections/sections.hpp"
@@ -98,12 +99,14 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
                  std::span<const Projection> surveyed) {
   const Table document(root, "the model", read_quirks(root).with(overrides.quirks));
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder",
-                       copy_mark_key, first_twin_key, passed_streams_key, placed_streams_key});
+                       copy_mark_key, first_twin_key, passed_streams_key, placed_streams_key,
+                       listed_draws_key});
   ModelDraft draft;
   draft.folder = file.parent_path();
   draft.model.quirks = document.quirks();
   draft.model.read_edge_text = overrides.read_edge_text;
   read_simulation(document, draft.model);
+  require_seed_of_listed_draws(document, draft.model.seed);
   const bool by_source = asks_for_wiring_by_source(document);
   read_synapse_types(document, draft);
   read_populations(document, draft);

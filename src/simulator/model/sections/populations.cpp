@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/model/sections/listed_draws.hpp"
 #include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/positions.hpp"
 #include "simulator/model/sections/sections.hpp"
@@ -32,8 +33,9 @@ NeuronValue read_drawn(const Field& field, const NeuronParameter& parameter, con
   return distribution;
 }
 
-NeuronValue read_value(const Field& field, const NeuronParameter& parameter, const Population& population,
+NeuronValue read_value(const Field& given, const NeuronParameter& parameter, const Population& population,
                        const Model& model) {
+  const Field field = value_under_seed(given, model.seed);
   if ((field.node().is_table() || field.node().is_string()) && parameter.form != Form::flag)
     return read_drawn(field, parameter, population, model);
   if (!field.node().is_array())
