@@ -102,6 +102,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [unused-input](unused-input.md) | What an edge file says is used or refused, unless it is known to be harmless. | |
 | [neuron-ids](neuron-ids.md) | A neuron has NEST's id in all that users read and write. | |
 | [exports](exports.md) | SONATA is written in two passes, and a raster shows a sample of bounded size. | |
+| [chosen-weights](chosen-weights.md) | `weights` draws only the chosen targets, replays only the chosen synapses, and sums them up in the targets' order. | |
 
 ## Python and PyNEST scripts
 

@@ -6,6 +6,7 @@ from .model import Model, lognormal, normal, uniform
 from .nest_import import NestModel, from_nest
 from .runs import Comparison, Run, Status, branch, compare, plan, reference, rehearse, resume, run, verify
 from .spikes import Population, Spikes
+from .weight_histogram import WeightHistogram
 
 __all__ = [
     "Comparison",
@@ -19,6 +20,7 @@ __all__ = [
     "Spikes",
     "Status",
     "UnsupportedError",
+    "WeightHistogram",
     "branch",
     "compare",
     "from_nest",

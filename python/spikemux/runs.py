@@ -18,10 +18,12 @@ from .interrupts import temporary_folder
 from .model import Model, save_temporary
 from .program import PathLike, as_options, attempt, call, pass_on_notes, stream, supervise
 from .spikes import Spikes, read_spikes
-from .stats_table import read_statistics
+from .stats_table import read_csv
 from .toml_text import format_value
+from .weight_histogram import WeightHistogram, histogram_of
 
 Ids = Iterable[int] | str
+Projections = str | int | Iterable[str | int]
 
 
 @dataclass(frozen=True)
@@ -135,11 +137,13 @@ class Run:
         *,
         window_ms: float | None = None,
         bin_ms: float | None = None,
+        neurons: Ids | None = None,
     ) -> NDArray[np.void]:
         """A structured array of rates, CV and correlations, with a row for each window and population."""
         options = as_options({"window": window_ms, "bin": bin_ms})
-        with stream("stats", self, *options, *_filter(population, from_ms, to_ms)) as export:
-            return read_statistics(export)
+        return self._read_csv(
+            ("population",), "stats", *options, *_filter(population, from_ms, to_ms, neurons)
+        )
 
     def plot(
         self,
@@ -147,13 +151,48 @@ class Run:
         population: str | None = None,
         from_ms: float | None = None,
         to_ms: float | None = None,
+        *,
+        neurons: Ids | None = None,
     ) -> None:
         """To an .svg, .png or .pdf file."""
-        self._export("plot", "--output", file, *_filter(population, from_ms, to_ms))
+        self._export("plot", "--output", file, *_filter(population, from_ms, to_ms, neurons))
 
-    def weights(self, synapse_type: str) -> NDArray[np.void]:
-        """A structured array with the fields source, target, weight and delay, and any receptor_type."""
-        return self._read_table("weights", "--synapse-type", synapse_type)
+    def weights(self, synapse_type: str | None = None, **selection: Any) -> NDArray[np.void]:
+        """A structured array with the fields source, target, weight and delay, and any receptor_type.
+
+        The selection may have a `projection` (a name, a position from 0, or a list of those), the ids of
+        `sources`, `targets` or both (`neurons`), and likewise a `source_population`, `target_population` or
+        `population`.
+        """
+        return self._read_table("weights", *_synapses(synapse_type, **selection))
+
+    def weight_histogram(
+        self,
+        synapse_type: str | None = None,
+        *,
+        bins: int = 20,
+        range: tuple[float, float] | None = None,
+        **selection: Any,
+    ) -> WeightHistogram:
+        """Of the same selection. By default the bins span the rule's bounds, or else the weights."""
+        ends = None if range is None else [float(end) for end in range]
+        options = [
+            *as_options({"histogram": str(bins), "range": ends}),
+            *_synapses(synapse_type, **selection),
+        ]
+        return histogram_of(self._read_csv(("kind",), "weights", *options))
+
+    def weight_means(
+        self, synapse_type: str | None = None, *, groups: Mapping[str, Ids] | None = None, **selection: Any
+    ) -> NDArray[np.void]:
+        """A structured array: source, target, count, mean, std, min and max for each pair of populations.
+
+        `groups` takes neurons out of their populations, and gives them rows of their own: {"cued": "1-200"}.
+        """
+        options = _repeated("--group", (f"{name}={_ids(ids)}" for name, ids in (groups or {}).items()))
+        return self._read_csv(
+            ("source", "target"), "weights", "--means", *options, *_synapses(synapse_type, **selection)
+        )
 
     def traces(
         self, recorder: str, from_ms: float | None = None, to_ms: float | None = None
@@ -180,6 +219,10 @@ class Run:
     def _read_table(self, command: str, *options: str) -> NDArray[np.void]:
         with stream(command, self, "--format", "binary", *options) as export:
             return read_table(export)
+
+    def _read_csv(self, texts: tuple[str, ...], command: str, *options: str) -> NDArray[np.void]:
+        with stream(command, self, *options) as export:
+            return read_csv(export, texts)
 
     def _read_spikes(self, filter: list[str], batch_size: int | None) -> Iterator[Spikes]:
         with stream("spikes", self, "--format", "binary", *filter) as export:
@@ -286,8 +329,47 @@ def _verdict(*arguments: PathLike) -> Comparison:
 def _filter(
     population: str | None, from_ms: float | None, to_ms: float | None, neurons: Ids | None = None
 ) -> list[str]:
-    ids = neurons if neurons is None or isinstance(neurons, str) else list(neurons)
-    return as_options({"population": population, "from": from_ms, "to": to_ms, "neurons": ids})
+    return as_options({"population": population, "from": from_ms, "to": to_ms, "neurons": _ids(neurons)})
+
+
+def _ids(ids: Ids | None) -> str | None:
+    return ids if ids is None or isinstance(ids, str) else as_options({"ids": list(ids)})[1]
+
+
+def _repeated(option: str, values: Iterable[object]) -> list[str]:
+    return [word for value in values for word in (option, str(value))]
+
+
+def _synapses(
+    synapse_type: str | None,
+    *,
+    projection: Projections | None = None,
+    neurons: Ids | None = None,
+    sources: Ids | None = None,
+    targets: Ids | None = None,
+    population: str | None = None,
+    source_population: str | None = None,
+    target_population: str | None = None,
+) -> list[str]:
+    options = as_options(
+        {
+            "synapse_type": synapse_type,
+            "neurons": _ids(neurons),
+            "sources": _ids(sources),
+            "targets": _ids(targets),
+            "population": population,
+            "source_population": source_population,
+            "target_population": target_population,
+        }
+    )
+    if projection is None:
+        return options
+    if isinstance(projection, str) or not isinstance(projection, Iterable):
+        projection = [projection]
+    projections = _repeated("--projection", projection)
+    if not projections:
+        raise InputError("the list of projections is empty")
+    return [*options, *projections]
 
 
 def _forecast(

@@ -1,4 +1,4 @@
-"""The table of `spikemux stats` as a NumPy array."""
+"""The tables that `spikemux stats` and `weights` give as CSV, as NumPy arrays."""
 
 import csv
 import io
@@ -7,14 +7,16 @@ from typing import IO
 import numpy as np
 from numpy.typing import NDArray
 
-COUNTS = ("neurons", "spikes")
+COUNTS = ("neurons", "spikes", "count")
 
 
-def read_statistics(export: IO[bytes]) -> NDArray[np.void]:
+def read_csv(export: IO[bytes], texts: tuple[str, ...]) -> NDArray[np.void]:
+    """Its first columns are `texts`, and the others hold numbers."""
     lines = csv.reader(io.StringIO(export.read().decode(), newline=""))
     titles: list[str] = next(lines, [])
+    first = len(texts)
     # The program's apostrophe keeps a spreadsheet from taking a name for a formula.
-    rows = [(name.removeprefix("'"), *numbers) for name, *numbers in lines]
-    longest = max((len(row[0]) for row in rows), default=1)
-    columns = [(title, "i8" if title in COUNTS else "f8") for title in titles[1:]]
-    return np.array(rows, [("population", f"U{longest}"), *columns])
+    rows = [(*(name.removeprefix("'") for name in line[:first]), *line[first:]) for line in lines]
+    longest = max((len(name) for row in rows for name in row[:first]), default=1)
+    columns = [(title, "i8" if title in COUNTS else "f8") for title in titles[first:]]
+    return np.array(rows, [*((title, f"U{longest}") for title in texts), *columns])

@@ -223,8 +223,6 @@ class CommandLine {
                "The default, text, is one line of ID STEP for each spike");
     add_path(exporting, "--output", "FILE", arguments_.output, "Default: standard output");
     add_filter(exporting);
-    add_text(exporting, "--neurons", "IDS", "Only these, such as 1-100,205",
-             [this](const std::string& text) { arguments_.filter.neurons = text; });
 
     CLI::App& tracing = add_command("traces", "Print or export a recorder's samples", traces);
     add_folder(tracing);
@@ -238,13 +236,7 @@ class CommandLine {
     add_path(tracing, "--output", "FILE", arguments_.output, "Default: standard output");
     add_window(tracing);
 
-    CLI::App& weighing =
-        add_command("weights", "Export one synapse type's weights at the last saved step", weights);
-    add_folder(weighing);
-    weighing.add_option("--synapse-type", arguments_.synapse_type)->type_name("NAME")->required();
-    add_choice(weighing, "--format", arguments_.weight_format,
-               {{"csv", sim::WeightFormat::csv}, {"binary", sim::WeightFormat::binary}}, "Default: csv");
-    add_path(weighing, "--output", "FILE", arguments_.output, "Default: standard output");
+    add_weights();
 
     CLI::App& plotting =
         add_command("plot", "Draw a raster, the populations' rates and where the time went", plot);
@@ -255,6 +247,56 @@ class CommandLine {
     CLI::App& watching = add_command("status", "Show a run's state, without disturbing it", status);
     add_folder(watching);
     watching.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_weights() {
+    CLI::App& weighing =
+        add_command("weights", "List or sum up one synapse type's weights at the last saved step", weights);
+    add_folder(weighing);
+    add_synapse_filter(weighing);
+    add_choice(weighing, "--format", arguments_.weight_format,
+               {{"csv", sim::WeightFormat::csv}, {"binary", sim::WeightFormat::binary}}, "Default: csv");
+    add_path(weighing, "--output", "FILE", arguments_.output, "Default: standard output");
+    sim::WeightSummary& summary = arguments_.summary;
+    CLI::Option* histogram =
+        add_text(weighing, "--histogram", "BINS", "Only count the weights, in so many bins",
+                 [&summary](const std::string& text) {
+                   summary.bins = whole_number<std::uint32_t>("--histogram", text);
+                 });
+    add_text(weighing, "--range", "LOW,HIGH",
+             "Of the bins (default: the rule's bounds, or else that of the weights)",
+             [&summary](const std::string& text) { summary.range = text; })
+        ->needs(histogram);
+    CLI::Option* means =
+        weighing
+            .add_flag("--means", summary.has_means,
+                      "Only give their number, mean and spread for each pair of populations or groups")
+            ->excludes(histogram);
+    weighing
+        .add_option("--group", summary.groups,
+                    "Takes these neurons out of their populations, such as cued=1-200")
+        ->type_name("NAME=IDS")
+        ->allow_extra_args(false)
+        ->needs(means);
+  }
+
+  void add_synapse_filter(CLI::App& app) {
+    sim::SynapseFilter& filter = arguments_.synapses;
+    app.add_option("--synapse-type", filter.type, "Needed unless --projection is given")->type_name("NAME");
+    app.add_option("--projection", filter.projections,
+                   "Only this one, by its name or its position from 0; may be repeated")
+        ->type_name("NAME")
+        ->allow_extra_args(false);
+    const auto add = [&](const char* name, const char* value_name, const char* help,
+                         std::optional<std::string>& value) {
+      return add_text(app, name, value_name, help, [&value](const std::string& text) { value = text; });
+    };
+    add("--population", "NAME", "Only synapses within this one", filter.both.population);
+    add("--source-population", "NAME", "Only those from this one", filter.sources.population);
+    add("--target-population", "NAME", "Only those onto this one", filter.targets.population);
+    add("--neurons", "IDS", "Only synapses among these, such as 1-100,205", filter.both.neurons);
+    add("--sources", "IDS", "Only those from these", filter.sources.neurons);
+    add("--targets", "IDS", "Only those onto these", filter.targets.neurons);
   }
 
   void add_stats() {
@@ -421,6 +463,8 @@ class CommandLine {
     sim::SpikeFilter& filter = arguments_.filter;
     add_text(app, "--population", "NAME", "Only this one",
              [&filter](const std::string& text) { filter.population = text; });
+    add_text(app, "--neurons", "IDS", "Only these, such as 1-100,205",
+             [&filter](const std::string& text) { filter.neurons = text; });
     add_window(app);
   }
 

@@ -4,6 +4,8 @@
 #include "launch/crew/crew.hpp"
 #include "launch/launch.hpp"
 #include "simulator/output/output.hpp"
+#include "simulator/output/weights/summaries.hpp"
+#include "simulator/output/weights/synapse_filter.hpp"
 
 namespace spikemux::cli {
 
@@ -16,7 +18,8 @@ struct Arguments {
   sim::SpikeFormat format = sim::SpikeFormat::text;
   sim::SpikeFilter filter;
   sim::Windows windows;
-  std::string synapse_type;
+  sim::SynapseFilter synapses;
+  sim::WeightSummary summary;
   std::string recorder;
   std::string expression;
   std::optional<std::string> population;

@@ -19,7 +19,6 @@
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/branches/section_names.hpp"
-#include "simulator/model/values/names.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -27,14 +26,6 @@ namespace {
 bool has_finished(const Path& folder) {
   const std::optional<launch::Ending> ending = launch::read_ending(folder);
   return ending && ending->state == launch::State::finished;
-}
-
-SynapseType synapse_type_named(const sim::Model& model, const std::string& name) {
-  sim::Names names;
-  for (const sim::SynapseTypeSpec& type : model.synapse_types) names.push_back(type.name);
-  const auto found = std::find(names.begin(), names.end(), name);
-  if (found == names.end()) throw InputError(sim::describe_unknown("synapse type", name, names));
-  return static_cast<SynapseType>(found - names.begin());
 }
 
 /// The folder of a command that writes --output.
@@ -51,6 +42,24 @@ bool differ_only_in_names(const Path& a, const Path& b) {
   const std::optional<launch::Manifest> of_a = launch::readable_manifest(a);
   const std::optional<launch::Manifest> of_b = launch::readable_manifest(b);
   return of_a && of_b && of_a->model == of_b->model && names_in(a) != names_in(b);
+}
+
+void export_chosen_weights(const Arguments& arguments, const sim::Model& model, SynapseType type,
+                           const std::function<sim::WeightReader&()>& reader) {
+  const sim::WeightSummary& summary = arguments.summary;
+  const auto scan = [&](Worker workers, const sim::WeightTerm& add, const auto& end_portion) {
+    reader().scan(workers, add, end_portion);
+  };
+  if ((summary.bins || summary.has_means) && arguments.weight_format != sim::WeightFormat::csv)
+    throw InputError("--histogram and --means give only CSV");
+  if (summary.bins) {
+    sim::export_weight_histogram(model.synapse_types[type], summary, scan, arguments.output);
+  } else if (summary.has_means) {
+    sim::export_weight_means(model, summary.groups, scan, arguments.output);
+  } else {
+    sim::export_weights(model, type, arguments.weight_format, arguments.output,
+                        [&](const sim::WeightRow& row) { reader().visit(row); });
+  }
 }
 
 }  // namespace
@@ -108,7 +117,9 @@ int weights(const Arguments& arguments) {
   const launch::ReadModel stored = launch::read_model_copy(folder, manifest);
   launch::mention_earlier_results(folder, stored.manifest);
   const sim::Model& model = stored.model;
-  const SynapseType type = synapse_type_named(model, arguments.synapse_type);
+  const sim::WeightChoice choice =
+      sim::choose_synapses(model, launch::model_folder(folder) / "model.toml", arguments.synapses);
+  const SynapseType type = choice.type;
   const bool are_learned = sim::needs_checkpoint(model, type);
   if (are_learned) launch::require_saved_end(folder, manifest, model.last_step);
   // A script sends learned weights at once, and static ones only with its other changes.
@@ -122,18 +133,12 @@ int weights(const Arguments& arguments) {
   };
   // A finished run removes nothing, so its folder stays untouched.
   const auto disk = are_learned && !has_finished(folder) ? make_pinning_disk(folder) : make_system_disk();
-  Step step = 0;
-  sim::export_weights(model, type, arguments.weight_format, arguments.output, [&](const sim::WeightRow& row) {
-    bool is_checked = false;
-    const auto visit = [&](auto... connection) {
-      // By now the checkpoint and the edge files have been opened, by the folder's name.
-      if (!std::exchange(is_checked, true)) require_same_run(folder, manifest);
-      row(connection...);
-    };
-    step = sim::read_weights(model, *disk, folder, type, visit, check);
-    if (!is_checked) require_same_run(folder, manifest);
+  const sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
+  std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.
+  export_chosen_weights(arguments, model, type, [&]() -> sim::WeightReader& {
+    return reader ? *reader : reader.emplace(model, *disk, folder, choice, options);
   });
-  if (are_scripts) step = reached;
+  const Step step = are_scripts ? reached : reader.value().step();
   if (are_scripts ? step < sim::FoundLog(launch::model_folder(folder)).end.last_step
                   : step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));

@@ -176,6 +176,23 @@ TEST_F(Replaying, StartsFromTheFirstWeightsAtEveryVectorWidth) {
   EXPECT_EQ(run_to(3100, {.processes = 2}), 3003U);
 }
 
+TEST_F(Replaying, GivesTheSameWeightsWhenListedSynapsesAreReadInParts) {
+  std::string text = learning_model("1.1");
+  for (std::size_t at = 0; (at = text.find("indegree", at)) != std::string::npos;) text.replace(at, 2, "out");
+  model = model_from(text, 500);
+  run_to(1503, {});
+  Digest sum = 0;
+  for (const SynapseType type : {1, 3, 4}) {
+    int passes = 0;
+    WeightReader(model, *disk, scratch.path(), {type}, {.after_opening = [&] { ++passes; }, .most_kept = 100})
+        .visit([&](SourceId source, SourceId target, Receptor /*receptor*/, double weight, Step /*delay*/) {
+          sum += weight_digest(source, target, weight);
+        });
+    EXPECT_GE(passes, 5);
+  }
+  EXPECT_EQ(sum, reference_digest(model, 1503));
+}
+
 // A recovery replays only to mend a checkpoint if the run has already ended without one.
 TEST_F(Replaying, LeavesNoDigestOfTheWeightsUntilAStateIsLoaded) {
   spikemux::test::run_ranks(spikemux::test::make_machines(1), [&](Transport& transport) {

@@ -1,4 +1,6 @@
-"""`stats` beside NumPy's arithmetic, and spikes of chosen neurons."""
+"""`stats` beside NumPy's arithmetic, and the spikes, statistics and plots of chosen neurons."""
+
+import functools
 
 import numpy as np
 import pytest
@@ -23,10 +25,11 @@ def run(tmp_path_factory):
     return spikemux.run(folder / "model.toml", folder / "run", progress=False, threads=2)
 
 
-def check(run, row, bin_ms):
+def check(run, row, bin_ms, ids=None):
     spikes = run.spikes(row["population"], row["from_ms"] + 0.05, row["to_ms"])
     first_id, neurons = spikes.populations[0].first_id, row["neurons"]
-    trains = [spikes.steps[spikes.ids == first_id + nth] for nth in range(neurons)]
+    trains = [spikes.steps[spikes.ids == each] for each in ids or range(first_id, first_id + neurons)]
+    assert len(trains) == neurons
     assert row["spikes"] == sum(map(len, trains))
     assert row["rate_hz"] == pytest.approx(1000 * row["spikes"] / neurons / (row["to_ms"] - row["from_ms"]))
     intervals = [np.diff(train) for train in trains if len(train) >= 3]
@@ -65,6 +68,41 @@ def test_a_branch_counts_the_neurons_that_were_recorded_throughout_a_window(run,
     assert table["neurons"].tolist() == [600, 600, 700]
     for row in table:
         check(branch, row, 2)
+    early, late = [*range(500, 601, 2)], [*range(601, 650)]
+    table = branch.stats(from_ms=200, window_ms=150, neurons=early + late)
+    for row, ids in zip(table, (early, early, early + late), strict=True):
+        check(branch, row, 2, ids)
+    for ids, had_fewer in (early, False), (early + late, True):
+        branch.plot(tmp_path / "plot.svg", neurons=ids)
+        assert ("fewer were recorded" in (tmp_path / "plot.svg").read_text()) == had_fewer
+
+
+def test_statistics_of_chosen_neurons_are_those_of_their_spikes(run):
+    first, second = [2, *range(100, 600, 3)], [701, 702, 740]
+    table = run.stats(window_ms=200, neurons=second + first + [2])
+    assert table["population"].tolist() == ["first", ODD_NAME] * 2
+    for row, ids in zip(table, (first, second) * 2, strict=True):
+        check(run, row, 2, ids)
+    assert run.stats(neurons="1-600").tolist() == run.stats("first").tolist()
+
+
+@pytest.mark.filterwarnings("ignore:.*report.json is missing")
+def test_a_plot_of_chosen_neurons_is_that_of_a_run_that_has_only_those(tmp_path):
+    def plotted(name, currents, **keys):
+        model = spikemux.Model(100)
+        model.add_population("E", len(currents), "iaf_psc_exp", params={"I_e": currents})
+        model.add_recorder("V", "multimeter", "E", record_from=["V_m"])
+        run = spikemux.run(model, tmp_path / name, progress=False, threads=1)
+        for report in run.folder.glob("report.json*"):  # Its times differ.
+            report.unlink()
+        run.plot(tmp_path / "plot.svg", **keys)
+        return (tmp_path / "plot.svg").read_text()
+
+    currents, ids = np.linspace(400, 900, 30), np.array([7, 8, 15, 21, 22, 23, 30])
+    chosen = plotted("all", currents, neurons=ids).replace(" chosen ", " recorded ")
+    for nth, each in enumerate(ids):
+        chosen = chosen.replace(f">neuron {each}<", f">neuron {nth + 1}<")
+    assert chosen == plotted("few", currents[ids - 1])
 
 
 @pytest.mark.parametrize("options", [{"window_ms": 0}, {"bin_ms": 0.25}, {"bin_ms": float("nan")}])
@@ -91,9 +129,10 @@ def test_neurons_are_selected_by_their_ids(run):
         ([701], "not in the chosen"),
     ],
 )
-def test_other_ids_are_refused(run, neurons, cause):
-    with pytest.raises(spikemux.InputError, match=cause):
-        run.spikes("first", neurons=neurons)
+def test_other_ids_are_refused(run, neurons, cause, tmp_path):
+    for read in run.spikes, run.stats, functools.partial(run.plot, tmp_path / "plot.svg"):
+        with pytest.raises(spikemux.InputError, match=cause):
+            read("first", neurons=neurons)
 
 
 def test_a_range_may_pass_over_ids_that_no_neuron_has(tmp_path):

@@ -17,19 +17,25 @@ constexpr double shortest_bin_ms = 1;
 
 std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
-void lay_out_rows(std::span<const Population> populations, PlottedActivity& activity) {
+/// Those of a population's recorded neurons that pass the filter.
+std::uint32_t chosen_of(const Selection& selection, std::size_t population) {
+  return selection.chosen_among(population, selection.populations()[population].recorded);
+}
+
+void lay_out_rows(const Selection& selection, PlottedActivity& activity) {
+  const std::span<const Population> populations = selection.populations();
   std::uint64_t recorded = 0;
-  for (const Population& population : populations) recorded += population.recorded;
-  for (const Population& population : populations) {
+  for (std::size_t index = 0; index < populations.size(); ++index) recorded += chosen_of(selection, index);
+  for (std::size_t index = 0; index < populations.size(); ++index) {
     PlottedPopulation& shown = activity.populations.emplace_back();
-    if (population.recorded == 0) continue;
-    const std::uint64_t wanted = std::max(divide_up(rows_by_size * population.recorded, recorded),
-                                          rows_by_population / populations.size());
-    shown.name = population.name;
-    shown.recorded = population.recorded;
-    shown.stride = divide_up(population.recorded, wanted);
+    shown.recorded = chosen_of(selection, index);
+    if (shown.recorded == 0) continue;
+    const std::uint64_t wanted =
+        std::max(divide_up(rows_by_size * shown.recorded, recorded), rows_by_population / populations.size());
+    shown.name = populations[index].name;
+    shown.stride = divide_up(shown.recorded, wanted);
     shown.first_row = activity.rows;
-    shown.rows = divide_up(population.recorded, shown.stride);
+    shown.rows = divide_up(shown.recorded, shown.stride);
     activity.rows += shown.rows;
   }
   activity.fired.resize(activity.rows * PlottedActivity::columns);
@@ -46,7 +52,9 @@ double neuron_steps(const Selection& selection, std::size_t population, Interval
   while (steps.first <= steps.last) {
     const Recording& recording = selection.recording_in(steps.first);
     const Step last = std::min(recording.until, steps.last);
-    sum += static_cast<double>(selection.recorded_in(recording)[population]) * (last - steps.first + 1);
+    sum += static_cast<double>(
+               selection.chosen_among(population, selection.recorded_in(recording)[population])) *
+           (last - steps.first + 1);
     steps.first = last + 1;
   }
   return sum;
@@ -78,7 +86,12 @@ void turn_counts_into_rates(PlottedActivity& activity, const Selection& selectio
 Step last_step_with_fewer(const Selection& selection) {
   Step last = 0;
   for (const Recording& recording : selection.recordings()) {
-    if (selection.had_fewer(recording)) last = recording.until;
+    if (!selection.had_fewer(recording)) continue;
+    for (std::size_t index = 0; index < selection.populations().size(); ++index) {
+      if (selection.chosen_among(index, selection.recorded_in(recording)[index]) !=
+          chosen_of(selection, index))
+        last = recording.until;
+    }
   }
   return last;
 }
@@ -102,7 +115,8 @@ PlottedActivity measure_activity(Selection& selection) {
   activity.from_ms = time.milliseconds(window.first - 1);
   activity.to_ms = time.milliseconds(window.last);
   activity.bin_ms = time.milliseconds(bin_steps);
-  lay_out_rows(selection.populations(), activity);
+  activity.are_listed = !selection.listed().empty();
+  lay_out_rows(selection, activity);
   for (auto& population : activity.populations)
     population.rate_hz.resize(divide_up(window.steps(), bin_steps));
 
@@ -117,7 +131,8 @@ PlottedActivity measure_activity(Selection& selection) {
     }
     PlottedPopulation& population = activity.populations[index];
     ++population.rate_hz[bin];
-    const std::uint32_t neuron = spike.source - selection.populations()[index].neurons.first;
+    const std::uint32_t neuron =
+        selection.chosen_among(index, spike.source - selection.populations()[index].neurons.first);
     if (neuron % population.stride != 0) return;
     activity.fired[(population.first_row + neuron / population.stride) * PlottedActivity::columns + column] =
         true;

@@ -24,6 +24,7 @@ struct PlottedActivity {
   double to_ms = 0;
   double bin_ms = 0;          ///< The last bin may be shorter.
   double fewer_until_ms = 0;  ///< Up to here a branch's origin recorded fewer neurons.
+  bool are_listed = false;    ///< Whether only some chosen neurons count as recorded.
   std::uint64_t spikes = 0;
   std::vector<PlottedPopulation> populations;
   std::size_t rows = 0;

@@ -17,14 +17,16 @@ void add_value(Curve& curve, std::size_t column, double value) {
   range = {std::min(range.low, value), std::max(range.high, value)};
 }
 
-/// Gives a recorder's portions, but for those of an origin's other population that is not selected.
+/// Gives a recorder's portions, with only the samples of selected neurons.
 template <class Take>
 void for_each_portion(const Selection& selection, const Recorder& recorder, Take take) {
   SampleReader reader(selection, recorder);
+  std::vector<Sample> kept;
   for (auto portion = reader.next(); !portion.empty(); portion = reader.next()) {
-    if (selection.populations().size() > 1 ||
-        selection.populations().front().neurons.contains(portion.front().source))
-      take(portion);
+    kept.clear();
+    std::ranges::copy_if(portion, std::back_inserter(kept),
+                         [&](const Sample& sample) { return selection.passes(sample.source); });
+    if (!kept.empty()) take(std::span<const Sample>(kept));
   }
 }
 

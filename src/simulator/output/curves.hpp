@@ -22,7 +22,7 @@ struct CurvePanel {
   std::vector<Curve> curves;
 };
 
-/// For the recorders of the selected populations that have samples in the selected steps.
+/// For the recorders of the selected neurons that have samples in the selected steps.
 std::vector<CurvePanel> measure_curves(const Selection& selection, const PlottedActivity& activity);
 
 }  // namespace spikemux::sim

@@ -171,8 +171,9 @@ class Figure {
     }
     name_populations(row_height);
     draw_time_axis(raster_box);
-    add_title(fmt::format("Spikes of {} of the {} recorded neurons, which fired {} times in all{}",
-                          (activity_.rows + row_stride - 1) / row_stride, recorded, activity_.spikes,
+    add_title(fmt::format("Spikes of {} of the {} {} neurons, which fired {} times in all{}",
+                          (activity_.rows + row_stride - 1) / row_stride, recorded,
+                          activity_.are_listed ? "chosen" : "recorded", activity_.spikes,
                           activity_.fewer_until_ms > 0
                               ? fmt::format("; fewer were recorded up to {} ms", activity_.fewer_until_ms)
                               : ""),

@@ -53,7 +53,7 @@ struct SpikeFilter {
   std::optional<std::string> population = {};
   std::optional<double> from_ms = {};
   std::optional<double> to_ms = {};
-  std::optional<std::string> neurons = {};  ///< Ids such as 1-100,205. Only for export_spikes().
+  std::optional<std::string> neurons = {};  ///< Ids such as 1-100,205.
 };
 
 /// Returns the last step that the folder's record holds.

@@ -23,16 +23,21 @@ Model model_of_run(const Path& run) {
 }
 
 std::span<const Population> choose(const Model& model, const std::optional<std::string>& name) {
-  if (!name) return model.populations;
-  Names known;
-  for (const Population& population : model.populations) {
-    known.push_back(population.name);
-    if (population.name != *name) continue;
-    if (population.recorded == 0)
-      throw InputError("the population " + in_quotes(*name) + " was not recorded");
-    return {&population, 1};
+  const std::span<const Population> populations = named_populations(model, name);
+  if (name && populations.front().recorded == 0)
+    throw InputError("the population " + in_quotes(*name) + " was not recorded");
+  return populations;
+}
+
+std::vector<SourceId> recorded_members(const Model& model, const std::vector<bool>& is_listed) {
+  std::vector<SourceId> members;
+  for (SourceId neuron = 0; neuron < is_listed.size(); ++neuron) {
+    if (!is_listed[neuron]) continue;
+    if (!is_recorded(model, neuron))
+      throw InputError(fmt::format("--neurons: neuron {} was not recorded", id_of(model, neuron)));
+    members.push_back(neuron);
   }
-  throw InputError(describe_unknown("population", *name, known));
+  return members;
 }
 
 Interval steps_between(const SpikeFilter& filter, double step_ms, Step last_step) {
@@ -59,7 +64,9 @@ Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
       opened_folder_(hold_open(run.path)),
       model_(model_of_run(run.path)),
       populations_(choose(model_, filter.population)),
-      listed_(filter.neurons ? listed_neurons(model_, populations_, *filter.neurons) : std::vector<bool>()),
+      listed_(filter.neurons ? listed_neurons(model_, populations_, *filter.neurons, "--neurons")
+                             : std::vector<bool>()),
+      members_(recorded_members(model_, listed_)),
       disk_(make_system_disk()),
       reader_(new_reader()),
       last_step_(reader_->last_step()),
@@ -86,6 +93,13 @@ const Recording& Selection::recording_in(Step step) const {
 std::span<const std::uint32_t> Selection::recorded_in(const Recording& recording) const {
   return std::span(recording.recorded)
       .subspan(populations_.data() - model_.populations.data(), populations_.size());
+}
+
+std::uint32_t Selection::chosen_among(std::size_t population, std::uint32_t leading) const {
+  if (listed_.empty()) return leading;
+  const SourceId first = populations_[population].neurons.first;
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(members_, first + leading) -
+                                    std::ranges::lower_bound(members_, first));
 }
 
 bool Selection::had_fewer(const Recording& recording) const {
@@ -137,12 +151,9 @@ std::span<const Spike> Selection::next() {
     std::span<const Spike> spikes(std::ranges::lower_bound(batch, steps_.first, {}, &Spike::step),
                                   std::ranges::upper_bound(batch, steps_.last, {}, &Spike::step));
     if (populations_.size() < model_.populations.size() || !listed_.empty()) {
-      const NeuronRange wanted = populations_.front().neurons;
       kept_.clear();
-      std::ranges::copy_if(spikes, std::back_inserter(kept_), [&](Spike spike) {
-        return listed_.empty() ? wanted.contains(spike.source)
-                               : spike.source < listed_.size() && listed_[spike.source];
-      });
+      std::ranges::copy_if(spikes, std::back_inserter(kept_),
+                           [&](Spike spike) { return passes(spike.source); });
       spikes = std::span(kept_);
     }
     if (!spikes.empty()) return spikes;

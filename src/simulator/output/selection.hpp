@@ -32,6 +32,12 @@ class Selection {
   std::span<const Population> populations() const { return populations_; }
   /// For each neuron, whether the filter lists it. Empty if that has no list.
   const std::vector<bool>& listed() const { return listed_; }
+  bool passes(SourceId neuron) const {
+    if (!listed_.empty()) return neuron < listed_.size() && listed_[neuron];
+    return populations_.size() > 1 || populations_.front().neurons.contains(neuron);
+  }
+  /// How many of the first so many neurons of one of populations() pass the filter.
+  std::uint32_t chosen_among(std::size_t population, std::uint32_t leading) const;
   /// The filter's steps that the record holds. There are none if last < first.
   Interval steps() const { return steps_; }
   /// The record's, when the selection was made.
@@ -81,6 +87,7 @@ class Selection {
   mutable std::vector<Recording> recordings_;  ///< Empty until asked for.
   std::span<const Population> populations_;
   std::vector<bool> listed_;
+  std::vector<SourceId> members_;  ///< The same neurons, ascending.
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<RecordReader> reader_;
   Step last_step_ = 0;

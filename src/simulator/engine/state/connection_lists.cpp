@@ -29,8 +29,8 @@ void sort_by_source(std::vector<Connection>& list) {
 
 }  // namespace
 
-std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
-                                                      std::span<const SourceId> neurons) {
+std::vector<std::vector<Connection>> connections_by_source(const Wiring& wiring,
+                                                           std::span<const SourceId> neurons) {
   std::vector<std::vector<Connection>> lists(neurons.size());
   wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
     for (std::size_t i = 0; i < batch.sources.size(); ++i) {
@@ -38,8 +38,14 @@ std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
           {batch.type, batch.port, batch.sources[i], batch.delays[i], batch.weight(i)});
     }
   });
+  for (std::vector<Connection>& list : lists) sort_by_source(list);
+  return lists;
+}
+
+std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
+                                                      std::span<const SourceId> neurons) {
+  std::vector<std::vector<Connection>> lists = connections_by_source(wiring, neurons);
   for (std::vector<Connection>& list : lists) {
-    sort_by_source(list);
     if (!std::ranges::is_sorted(list, {}, &Connection::type))
       std::ranges::stable_sort(list, {}, &Connection::type);
   }

@@ -21,6 +21,10 @@ struct Connection {
 std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
                                                       std::span<const SourceId> neurons);
 
+/// The same, but by source whatever their type.
+std::vector<std::vector<Connection>> connections_by_source(const Wiring& wiring,
+                                                           std::span<const SourceId> neurons);
+
 /// The positions in one such list, in the order in which a checkpoint has their weights: by type, then by
 /// port, and then as they are.
 std::vector<std::size_t> stored_order(std::span<const Connection> list);

@@ -4,6 +4,7 @@
 
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/model/members.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
@@ -17,40 +18,41 @@ namespace {
 /// synapses in a projection.
 constexpr std::size_t targets_at_once = 64;
 /// More workers would only wait for the one that writes the weights out.
-constexpr Worker most_replaying_workers = 8;
+constexpr Worker most_listing_workers = 8;
 
 using ConnectionLists = std::vector<std::vector<Connection>>;
+/// For each connection of such lists, whether it is asked for. A list without marks is asked for whole.
+using Marks = std::vector<std::vector<bool>>;
 
 /// Finds one type's weights in the targets' stored lists, which hold those of all learning types. For a brief
 /// checkpoint, it replays them from there.
 class StoredWeights {
  public:
-  StoredWeights(const Model& model, Disk& disk, const Path& folder, SynapseType type,
-                const std::vector<bool>& is_target)
-      : model_(model),
-        type_(type),
-        checkpoint_(open_checkpoint(disk, folder)),
-        others_(
-            model, [&](SourceId target) { return is_target[target]; },
-            [&](SynapseType other) { return other != type && learns(model.synapse_types[other]); }) {
+  StoredWeights(const Model& model, Disk& disk, const Path& folder, SynapseType type)
+      : model_(model), type_(type), checkpoint_(open_checkpoint(disk, folder)) {
     if (!checkpoint_.past) stages_.push_back({{step(), step(), checkpoint_.items.get(), {}}});
     for (const Past* past = checkpoint_.past.get(); past != nullptr; past = past->next) {
       Stage& stage = stages_.emplace_back(Stage{*past, past->next_spikes()});
       if (stage.spikes != nullptr) load_sources(stage);
     }
-    if (BranchItems::are_needed(model, step()))
-      origin_.emplace(
-          model, [&](SourceId target) { return is_target[target]; }, std::vector<Volley>());
+  }
+
+  /// Says which targets fill() will get.
+  void aim_at(const std::function<bool(SourceId)>& is_target) {
+    origin_.reset();
+    others_.emplace(model_, is_target,
+                    [&](SynapseType other) { return other != type_ && learns(model_.synapse_types[other]); });
+    if (BranchItems::are_needed(model_, step())) origin_.emplace(model_, is_target, std::vector<Volley>());
   }
 
   const StoredCheckpoint& checkpoint() const { return checkpoint_; }
   Step step() const { return checkpoint_.step; }
-  bool replays() const { return stages_.front().spikes != nullptr; }
 
-  /// `lists` come with their first weights. Several threads may call it at once.
-  void fill(std::span<const SourceId> targets, ConnectionLists& lists) const {
+  /// `lists` come with their first weights, and the marked ones get their present ones. Several threads may
+  /// call it at once.
+  void fill(std::span<const SourceId> targets, ConnectionLists& lists, const Marks& marks) const {
     std::vector<OtherSynapses> others(targets.size());
-    others_.draw(targets, Detail::sources, [&](const ConnectionBatch& batch) {
+    others_->draw(targets, Detail::sources, [&](const ConnectionBatch& batch) {
       const unsigned doubles = learned_doubles(model_.synapse_types[batch.type]);
       for (std::size_t i = 0; i < batch.targets.size(); ++i)
         others[batch.targets[i]][batch.type < type_ ? 0 : 1][slice_of(batch.sources[i])] += doubles;
@@ -75,7 +77,7 @@ class StoredWeights {
                      learned[nth]);
         if (replayed) replayed->load(nth, stored.history);
       }
-      if (replayed) replay(stage, *replayed, lists, learned);
+      if (replayed) replay(stage, *replayed, lists, marks, learned);
     }
     for (std::size_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = learned[nth][i].weight;
@@ -123,14 +125,14 @@ class StoredWeights {
     }
   }
 
-  void replay(const Stage& stage, ReplayTargets& targets, const ConnectionLists& lists,
+  void replay(const Stage& stage, ReplayTargets& targets, const ConnectionLists& lists, const Marks& marks,
               std::span<std::vector<Learned>> learned) const {
     targets.take(0, {}, *stage.spikes);
     RowReplayer replayer(model_, stage.sources.value(), targets, *stage.spikes);
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) {
         const Connection& each = lists[nth][i];
-        if (is_in(stage.past.needed, each.source))
+        if (is_chosen(marks[nth], i) && is_in(stage.past.needed, each.source))
           replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&learned[nth][i]}});
       }
     }
@@ -141,55 +143,191 @@ class StoredWeights {
   SynapseType type_;
   StoredCheckpoint checkpoint_;
   std::vector<Stage> stages_;
-  Wiring others_;
+  std::optional<Wiring> others_;
   std::optional<ReplaySources> sources_;
   std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin
 };
 
+bool has_any(const std::vector<bool>& chosen, NeuronRange range) {
+  const auto first = chosen.begin() + range.first;
+  return chosen.empty() || std::find(first, first + range.size, true) != first + range.size;
+}
+
+/// Those that the wiring must keep in memory.
+double kept_synapses(const Projection& projection) {
+  if (projection.rule == Rule::from_file) return static_cast<double>(projection.file.rows);
+  return projection.rule == Rule::fixed_outdegree
+             ? static_cast<double>(projection.count) * source_count(projection)
+             : 0;
+}
+
 }  // namespace
+
+class WeightReader::Impl {
+ public:
+  /// Some targets, with their chosen connections.
+  struct Portion {
+    std::span<const SourceId> targets;
+    ConnectionLists lists;
+  };
+  using Take = std::function<void(Worker, const Portion&)>;
+
+  Impl(const Model& model, Disk& disk, const Path& folder, WeightChoice choice, Options options)
+      : model_(model), choice_(std::move(choice)), options_(std::move(options)), is_target_(model.neurons()) {
+    for (std::size_t position = 0; position < model.projections.size(); ++position) {
+      if (model.projections[position].type == choice_.type) take_or_set_apart(position);
+    }
+    for (SourceId target = 0; target < model.neurons(); ++target) {
+      if (is_target_[target] && is_chosen(choice_.targets, target)) targets_.push_back(target);
+    }
+    if (!needs_checkpoint(model, choice_.type)) return;
+    options_.check(stored_.emplace(model, disk, folder, choice_.type).checkpoint());
+  }
+
+  const Model& model() const { return model_; }
+  Step step() const { return stored_ ? stored_->step() : 0; }
+
+  /// Each portion goes to `at_once` on its worker's thread, and then to `in_order` on the caller's.
+  void read(Worker most_workers, const Take& at_once, const Take& in_order) {
+    const auto workers =
+        make_thread_pool(std::min<std::size_t>(most_workers, targets_.size() / targets_at_once + 1));
+    for (const std::span<const SourceId> targets : passes()) {
+      is_target_.assign(is_target_.size(), false);
+      for (const SourceId target : targets) is_target_[target] = true;
+      read_pass(targets, *workers, at_once, in_order);
+    }
+  }
+
+ private:
+  /// The wiring tells connections apart only by their type, so the projections that are left out get another.
+  void take_or_set_apart(std::size_t position) {
+    const Projection& projection = model_.projections[position];
+    if (is_chosen(choice_.projections, position) && has_any(choice_.sources, projection.sources)) {
+      std::fill_n(is_target_.begin() + projection.targets.first, projection.targets.size, true);
+      return;
+    }
+    if (!apart_) apart_.emplace(model_).synapse_types.push_back(model_.synapse_types[choice_.type]);
+    apart_->projections[position].type = left_out_type();
+  }
+
+  SynapseType left_out_type() const { return static_cast<SynapseType>(model_.synapse_types.size()); }
+
+  /// There is at least one.
+  std::vector<std::span<const SourceId>> passes() const {
+    std::vector<float> kept(model_.neurons());
+    for (const Projection& each : model_.projections) {
+      const bool is_drawn = stored_ ? learns(model_.synapse_types[each.type]) : each.type == choice_.type;
+      if (!is_drawn || kept_synapses(each) == 0) continue;
+      const auto share = static_cast<float>(kept_synapses(each) / each.targets.size);
+      for (float& sum : std::span(kept).subspan(each.targets.first, each.targets.size)) sum += share;
+    }
+    std::vector<std::span<const SourceId>> passes;
+    auto next = targets_.begin();
+    do {
+      const auto first = next;
+      for (double sum = 0; next != targets_.end() && sum < options_.most_kept; ++next) sum += kept[*next];
+      passes.emplace_back(first, next);
+    } while (next != targets_.end());
+    return passes;
+  }
+
+  void read_pass(std::span<const SourceId> rest, Workers& workers, const Take& at_once,
+                 const Take& in_order) {
+    const auto is_target = [this](SourceId target) -> bool { return is_target_[target]; };
+    if (stored_) stored_->aim_at(is_target);
+    // A stored weight is found by its place among all of the target's.
+    const Wiring wiring(apart_ ? *apart_ : model_, is_target, [&](SynapseType each) {
+      return each == choice_.type || (stored_ && each == left_out_type());
+    });
+    std::vector<Portion> portions(workers.size());
+    bool is_first = true;
+    do {
+      for (Portion& portion : portions) {
+        portion.targets = rest.first(std::min(targets_at_once, rest.size()));
+        rest = rest.subspan(portion.targets.size());
+      }
+      workers.run([&](Worker worker) {
+        draw_chosen(wiring, portions[worker].targets, portions[worker].lists);
+        at_once(worker, portions[worker]);
+      });
+      if (std::exchange(is_first, false)) options_.after_opening();
+      for (Worker worker = 0; worker < workers.size(); ++worker) in_order(worker, portions[worker]);
+    } while (!rest.empty());
+  }
+
+  void draw_chosen(const Wiring& wiring, std::span<const SourceId> targets, ConnectionLists& lists) const {
+    lists = connections_by_source(wiring, targets);
+    if (targets.empty()) return;
+    const std::size_t marked = apart_ || !choice_.sources.empty() ? lists.size() : 0;
+    Marks marks(lists.size());
+    for (std::size_t nth = 0; nth < marked; ++nth) {
+      for (Connection& each : lists[nth]) {
+        marks[nth].push_back(each.type == choice_.type && is_chosen(choice_.sources, each.source));
+        each.type = choice_.type;
+      }
+    }
+    if (stored_) stored_->fill(targets, lists, marks);
+    for (std::size_t nth = 0; nth < marked; ++nth) {
+      std::size_t kept = 0;
+      for (std::size_t i = 0; i < lists[nth].size(); ++i) {
+        if (marks[nth][i]) lists[nth][kept++] = lists[nth][i];
+      }
+      lists[nth].resize(kept);
+    }
+  }
+
+  const Model& model_;
+  WeightChoice choice_;
+  Options options_;
+  std::optional<Model> apart_;   // if some of the type's projections are left out
+  std::vector<bool> is_target_;  // of a chosen projection, and later of the present pass
+  std::vector<SourceId> targets_;
+  std::optional<StoredWeights> stored_;
+};
+
+WeightReader::WeightReader(const Model& model, Disk& disk, const Path& folder, WeightChoice choice,
+                           Options options)
+    : impl_(std::make_unique<Impl>(model, disk, folder, std::move(choice), std::move(options))) {}
+
+WeightReader::~WeightReader() = default;
+
+Step WeightReader::step() const { return impl_->step(); }
+
+void WeightReader::visit(const WeightVisitor& visit) {
+  const auto list = [&](Worker /*worker*/, const Impl::Portion& portion) {
+    for (std::size_t nth = 0; nth < portion.targets.size(); ++nth) {
+      const SourceId target = portion.targets[nth];
+      const bool has_ports = population_of(impl_->model(), target).model->has_ports();
+      for (const Connection& each : portion.lists[nth])
+        visit(each.source, target, has_ports ? each.port + 1 : 0, each.weight, each.delay);
+    }
+  };
+  impl_->read(
+      std::min<Worker>(CoreSet::for_new_threads().cores().size(), most_listing_workers),
+      [](Worker /*worker*/, const Impl::Portion& /*portion*/) {}, list);
+}
+
+void WeightReader::scan(Worker workers, const WeightTerm& add,
+                        const std::function<void(Worker)>& end_portion) {
+  const auto add_all = [&](Worker worker, const Impl::Portion& portion) {
+    for (std::size_t nth = 0; nth < portion.targets.size(); ++nth) {
+      for (const Connection& each : portion.lists[nth])
+        add(worker, each.source, portion.targets[nth], each.weight);
+    }
+  };
+  impl_->read(workers, add_all,
+              [&](Worker worker, const Impl::Portion& /*portion*/) { end_portion(worker); });
+}
 
 bool needs_checkpoint(const Model& model, SynapseType type) {
   return model.last_step > 0 && learns(model.synapse_types[type]);
 }
 
 Step read_weights(const Model& model, Disk& disk, const Path& folder, SynapseType type,
-                  const WeightVisitor& visit, const std::function<void(const StoredCheckpoint&)>& check) {
-  std::vector<bool> is_target(model.neurons());
-  for (const Projection& projection : model.projections) {
-    if (projection.type == type)
-      std::fill_n(is_target.begin() + projection.targets.first, projection.targets.size, true);
-  }
-  std::optional<StoredWeights> stored;
-  if (needs_checkpoint(model, type)) stored.emplace(model, disk, folder, type, is_target);
-  if (stored && check) check(stored->checkpoint());
-  const Wiring wiring(
-      model, [&](SourceId target) { return is_target[target]; },
-      [&](SynapseType each) { return each == type; });
-
-  const Worker cores = std::min<Worker>(CoreSet::for_new_threads().cores().size(), most_replaying_workers);
-  const std::unique_ptr<Workers> workers = make_thread_pool(stored && stored->replays() ? cores : 1);
-  std::vector<std::vector<SourceId>> targets(workers->size());
-  std::vector<ConnectionLists> lists(workers->size());
-  for (SourceId next = 0; next < model.neurons();) {
-    for (std::vector<SourceId>& some : targets) {
-      for (some.clear(); next < model.neurons() && some.size() < targets_at_once; ++next) {
-        if (is_target[next]) some.push_back(next);
-      }
-    }
-    workers->run([&](Worker worker) {
-      lists[worker] = connections_onto(wiring, targets[worker]);
-      if (stored) stored->fill(targets[worker], lists[worker]);
-    });
-    for (Worker worker = 0; worker < workers->size(); ++worker) {
-      for (std::size_t nth = 0; nth < targets[worker].size(); ++nth) {
-        const SourceId target = targets[worker][nth];
-        const bool has_ports = population_of(model, target).model->has_ports();
-        for (const Connection& each : lists[worker][nth])
-          visit(each.source, target, has_ports ? each.port + 1 : 0, each.weight, each.delay);
-      }
-    }
-  }
-  return stored ? stored->step() : 0;
+                  const WeightVisitor& visit) {
+  WeightReader reader(model, disk, folder, {type}, {});
+  reader.visit(visit);
+  return reader.step();
 }
 
 }  // namespace spikemux::sim

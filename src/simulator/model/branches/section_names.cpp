@@ -26,4 +26,12 @@ Digest names_digest(const std::filesystem::path& file, const ModelOverrides& ove
   return checksum(names) | 1;
 }
 
+std::vector<std::string> projection_names(const std::filesystem::path& file) {
+  toml::table document = load_document(file, {});
+  std::vector<std::string> names;
+  for (const toml::table* projection : sections_of(document, "projection"))
+    names.push_back((*projection)["name"].value_or(std::string()));
+  return names;
+}
+
 }  // namespace spikemux::sim

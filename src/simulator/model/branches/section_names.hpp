@@ -14,4 +14,7 @@ enum class Ids : std::uint8_t { count, are_left_out };
 Digest names_digest(const std::filesystem::path& file, const ModelOverrides& overrides = {},
                     Ids ids = Ids::count);
 
+/// By position. Empty for one that has none.
+std::vector<std::string> projection_names(const std::filesystem::path& file);
+
 }  // namespace spikemux::sim

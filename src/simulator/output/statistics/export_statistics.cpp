@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulator/model/time_grid.hpp"
+#include "simulator/output/csv_text.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/statistics/window_meter.hpp"
 #include "spikemux/core_set.hpp"
@@ -17,13 +18,6 @@ Step steps_in(const char* option, double ms, double step_ms) {
   if (steps >= 1 && steps == std::floor(steps)) return static_cast<Step>(std::min<double>(steps, max_step));
   throw InputError(
       fmt::format("{} must be a positive multiple of the step of {} ms, not {}", option, step_ms, ms));
-}
-
-/// A spreadsheet would take some names for formulas.
-std::string csv_text(std::string_view text) {
-  std::string quoted = text.find_first_of("=+-@'\t\r") == 0 ? "\"'" : "\"";
-  for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
-  return quoted + '"';
 }
 
 Worker workers_for(const Selection& selection, Step window_steps) {

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <utility>
 
+#include "simulator/model/weight_choice.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -27,6 +29,7 @@ WindowMeter::WindowMeter(const Selection& selection, Workers& workers)
       workers_(workers),
       totals_(selection.populations().size()),
       results_(totals_.size()),
+      recorded_(totals_.size()),
       stretches_(workers.size()) {
   std::uint32_t trains = 0;
   for (const Population& population : selection.populations())
@@ -36,12 +39,12 @@ WindowMeter::WindowMeter(const Selection& selection, Workers& workers)
 
 std::span<const PopulationStatistics> WindowMeter::measure(BinnedWindow window) {
   window_ = window;
-  std::ranges::fill(results_, PopulationStatistics{.neurons = UINT32_MAX});
+  std::ranges::fill(recorded_, UINT32_MAX);
   for (const Recording& recording : selection_.recordings()) {
     if (recording.until < window.steps.first) continue;
     for (std::size_t i = 0; i < results_.size(); ++i)
-      results_[i].neurons = std::min(
-          {results_[i].neurons, selection_.recorded_in(recording)[i], selection_.populations()[i].recorded});
+      recorded_[i] = std::min(
+          {recorded_[i], selection_.recorded_in(recording)[i], selection_.populations()[i].recorded});
     if (recording.until >= window.steps.last) break;
   }
 
@@ -92,17 +95,19 @@ void WindowMeter::sort_in(std::span<const Spike> spikes, Stretch& stretch) const
     const auto first = spike;
     const std::size_t population =
         find_population(populations, std::max(first->source, populations[0].neurons.first));
-    const NeuronRange counted{populations[population].neurons.first, results_[population].neurons};
+    const NeuronRange counted{populations[population].neurons.first, recorded_[population]};
+    std::uint64_t count = 0;
     for (; spike != spikes.end() && spike->step == first->step && counted.contains(spike->source); ++spike) {
+      if (!is_chosen(selection_.listed(), spike->source)) continue;
+      ++count;
       const std::uint32_t train = first_trains_[population] + (spike->source - counted.first);
       stretch.by_worker[train / trains_side_by_side % workers].push_back({spike->step, train});
     }
-    const std::uint64_t count = spike - first;
+    if (spike == first) ++spike;
+    if (count == 0) continue;
     const std::uint32_t bin = window_.bin_of(first->step);
     StretchCounts& counts = stretch.by_population[population];
-    if (count == 0) {
-      ++spike;
-    } else if (bin == first_bin) {
+    if (bin == first_bin) {
       counts.in_first_bin += count;
     } else if (bin == last_bin) {
       counts.in_last_bin += count;
@@ -137,12 +142,12 @@ void WindowMeter::add_to_totals(const Stretch& stretch) {
 
 // The variance of a sum is that of its terms plus the covariances of all pairs, so no pair is looked at.
 void WindowMeter::sum_up(std::size_t population) {
-  PopulationStatistics result{.neurons = results_[population].neurons};
+  PopulationStatistics result{.neurons = selection_.chosen_among(population, recorded_[population])};
   double with_cv = 0;
   double variances = 0;
   double deviations = 0;
   double products = 0;  // of two different neurons' deviations, in either order
-  for (TrainSums& each : std::span(trains_).subspan(first_trains_[population], result.neurons)) {
+  for (TrainSums& each : std::span(trains_).subspan(first_trains_[population], recorded_[population])) {
     if (each.intervals.spikes() == 0) continue;
     const TrainSums train = std::exchange(each, {});
     result.spikes += train.intervals.spikes();

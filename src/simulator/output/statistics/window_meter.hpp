@@ -8,7 +8,7 @@
 namespace spikemux::sim {
 
 struct PopulationStatistics {
-  std::uint32_t neurons = 0;  ///< That were recorded throughout the window. Only those count.
+  std::uint32_t neurons = 0;  ///< That pass the filter, and were recorded throughout the window.
   std::uint64_t spikes = 0;
   double cv = 0;  ///< NaN where it is not defined, as is the next.
   double correlation = 0;
@@ -52,6 +52,7 @@ class WindowMeter {
   std::vector<TrainSums> trains_;            ///< Of the recorded neurons.
   std::vector<BinSums> totals_;              ///< By population, of all its spikes together.
   std::vector<PopulationStatistics> results_;
+  std::vector<std::uint32_t> recorded_;  ///< By population, throughout the window.
   std::vector<Stretch> stretches_;
   BinnedWindow window_;
 };
