@@ -44,7 +44,7 @@ The peak memory of the new program was 26 to 37 MB for 5M synapses, and 30 to 45
 
 - The first table shows a list that had become slower, with 1.0 s of system time in place of 0.1 s. The reader kept a portion's old lists until the new ones were filled, and marked every synapse even without a choice.
   With both mended, runs in turn took 1.6-1.7 s, and 0.8.2 took 1.1-2.0 s. The other rows were not timed again.
-- On this busy machine, `--means` of 50M stored weights took 1.8 s on one core and 1.2-1.7 s on three. Workers wait for each other after every 64 targets, which may be the cause.
+- On this busy machine, `--means` of 50M stored weights took 1.8 s on one core and 1.2-1.7 s on three. A histogram took 1.6 s and 0.75 s. The cause of the difference was not found. `perf` gives the sums 35 to 42% of the time on one core and on three, and waiting 9%.
 - A wrong guess: that additive STDP would leave many weights at `Wmax`. In four small networks, where depression was the stronger, none of about 2,500 was there. Besides, a weight is stored after its source's spike, whose last act is to depress. The manual points to the outermost bin.
 - Not tried: sums of unlimited precision, which need no order. With the squares they take about 800 bytes for each pair of groups and each worker, and 254 populations have 64,000 pairs.
 - Not taken: one option for a population or ids. A population may be called `1-100`, and the command would have to guess.
