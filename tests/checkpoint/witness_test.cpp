@@ -127,6 +127,14 @@ TEST_F(Witnessed, DisksThatAreEmptyOrHaveLostTheirMarksFindIt) {
   expect_refusal(1, HasSubstr("gives up 60 steps"));
 }
 
+TEST_F(Witnessed, ADiskFromBeforeTheRunHadOneFindsItToo) {
+  finish(1, 1, 40);
+  take_images(1, 10);
+  finish(3, 3, 100);
+  use_folders_from(10);
+  expect_refusal(1, HasSubstr("gives up 60 steps"));
+}
+
 TEST_F(Witnessed, AsManyStepsOfAnotherHistoryAreNoDescendant) {
   finish(2, 2, 40);
   take_images(2, 10);
@@ -440,6 +448,18 @@ TEST_F(Witnessed, WithoutOneAStartThatLacksAnyDiskNeedsTheUsersWord) {
   EXPECT_EQ(finish(2, 2, 80).result.first_step, 60U);
   witness.is_required = true;
   expect_refusal(2, HasSubstr("--evict-after needs a witness"));
+}
+
+TEST_F(Witnessed, WithoutOneNoLostMarkHidesAMissingDisk) {
+  witness.candidates.clear();
+  finish(2, 2, 40);
+  const std::vector<Path> marks = files_in(scratch.path(), ".ended");
+  for (const auto harm :
+       {+[](const Path& mark) { spoil(mark); }, +[](const Path& mark) { fs::remove(mark); }}) {
+    for (const Path& mark : marks) harm(mark);
+    expect_refusal(1, HasSubstr("some of the run's disks are missing"));
+  }
+  EXPECT_EQ(finish(2, 2, 60).result.first_step, 40U);
 }
 
 TEST_F(Witnessed, WithoutOneNoCrashMakesADiskLookOld) {

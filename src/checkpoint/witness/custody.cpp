@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/witness/folder_calls.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -46,8 +48,14 @@ void Custody::inquire(const Inquiry& inquiry) {
 Custody::Source Custody::search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
                                 Patience& patience) {
   std::vector<std::string> places = {name.address, given};
-  if (given.empty() && inquiry.has_several_disks && (name.address.empty() || inquiry.accepts_new_witness))
-    std::ranges::copy(candidates(), std::back_inserter(places));
+  if (given.empty() && (name.address.empty() || inquiry.accepts_new_witness)) {
+    for (const std::string& folder : candidates()) {
+      // A read writes, which a run that has only had one disk must not do in the user's folders.
+      std::error_code ignored;
+      if (inquiry.has_several_disks || std::filesystem::exists(record_in_witness(folder, name.key), ignored))
+        places.push_back(folder);
+    }
+  }
   std::erase(places, "");
   Source damaged;
   for (const std::string& place : places) {

@@ -32,4 +32,6 @@ std::unique_ptr<FolderCalls> make_system_folder_calls();
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key,
                                              std::unique_ptr<FolderCalls> calls);
 
+Path record_in_witness(const Path& folder, std::uint64_t key);
+
 }  // namespace spikemux

@@ -63,7 +63,7 @@ class FolderWitness final : public Witness {
   FolderWitness(Path folder, std::uint64_t key, std::unique_ptr<FolderCalls> calls)
       : calls_(std::move(calls)),
         folder_(std::move(folder)),
-        record_(folder_ / fmt::format("spikemux-witness-{:016x}", key)),
+        record_(record_in_witness(folder_, key)),
         draft_prefix_(fmt::format(".{}.", record_.filename().string())) {}
 
   std::optional<Entry> read() override {
@@ -206,6 +206,10 @@ class FolderWitness final : public Witness {
 };
 
 }  // namespace
+
+Path record_in_witness(const Path& folder, std::uint64_t key) {
+  return folder / fmt::format("spikemux-witness-{:016x}", key);
+}
 
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key,
                                              std::unique_ptr<FolderCalls> calls) {

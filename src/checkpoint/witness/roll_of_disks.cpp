@@ -103,6 +103,24 @@ std::optional<Rank> place_of_site(const Context& context, const Mark& newest) {
   return {};
 }
 
+/// Collective. Whether only a copy is left of some part of the newest checkpoint.
+bool lacks_an_owner(const Context& context) {
+  std::vector<CheckpointId> ids = context.leads() ? checkpoints_of(context) : std::vector<CheckpointId>();
+  ids.resize(std::min<std::size_t>(ids.size(), 1));
+  ids = concatenate_all(context.communicator, ids);
+  if (ids.empty()) return false;
+  sort_newest_first(ids);
+  std::vector<std::uint64_t> states(ids.front().parts);  // 1 for a copy, and 2 for the part itself
+  if (context.leads()) {
+    for (const auto& name :
+         parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(ids.front())))) {
+      if (name.part < states.size())
+        states[name.part] = std::max<std::uint64_t>(states[name.part], name.copy ? 1 : 2);
+    }
+  }
+  return std::ranges::count(all_reduce(context.communicator, Channel::main, states, Reduction::max), 1U) > 0;
+}
+
 }  // namespace
 
 RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
@@ -124,15 +142,16 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
   if (!all.witness.address.empty()) roll.witness = all.witness;
   roll.has_one_disk = all.epoch != 0 && all.disks == 1 && context.sites.count() == 1;
   // A damaged mark, or an early release's, does not count its disks.
-  const Machine disks = all.disks != 0 ? all.disks : context.sites.count();
-  if (all.epoch == 0 || disks == 1) return roll;
+  const bool is_counted = all.epoch != 0 && all.disks != 0;
+  if (!is_counted) roll.lacks_an_owner = lacks_an_owner(context);
+  if (!is_counted || all.disks == 1) return roll;
   std::vector<std::uint64_t> places;
   if (context.leads() && (remembered >= all.epoch || has_come_so_far(context, file.mark, roll.newest))) {
     const std::optional<Rank> place = place_of_site(context, roll.newest);
     places.push_back(place ? *place : ~std::uint64_t{context.site()});
   }
   places = concatenate_all(communicator, places);
-  roll.wanted = disks;
+  roll.wanted = all.disks;
   roll.present = static_cast<Machine>(std::set(places.begin(), places.end()).size());
   return roll;
 }

@@ -79,8 +79,8 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
 
   if (context.rank() == 0)
-    custody_.inquire(
-        {roll_.witness, context.sites.count() > 1 || roll_.wanted > 1, words[1] != 0, is_start_});
+    custody_.inquire({roll_.witness, context.sites.count() > 1 || roll_.wanted > 1 || !roll_.is_whole(),
+                      words[1] != 0, is_start_});
   refuse_if(custody_.lost().empty() ? "" : describe_lost_witness());
   refuse_rivals();
   const WitnessRecord record = custody_.record() != nullptr ? *custody_.record() : WitnessRecord();
@@ -296,14 +296,15 @@ std::string RunWitness::describe_lost_witness() const {
 }
 
 std::string RunWitness::describe_missing_disks(const Context& context) const {
+  const std::string lack = roll_.lacks_an_owner
+                               ? "some of the run's disks are missing or old"
+                               : fmt::format("only {} of the run's {} disks {} here and up to date",
+                                             roll_.present, roll_.wanted, roll_.present == 1 ? "is" : "are");
   return fmt::format(
-      "only {} of the run's {} disks {} here and up to date, and {} tell whether the others have saved "
-      "beyond "
-      "step {}; resume with all of them, or if the run has not gone further there, end its processes there "
-      "and add --accept-missing-disks",
-      roll_.present, roll_.wanted, roll_.present == 1 ? "is" : "are",
-      context.witness_name ? "its witness is too new or too old to" : "it has no witness to",
-      roll_.newest.saved);
+      "{}, and {} tell whether the others have saved further; resume with all of them, or if the run has not "
+      "gone "
+      "further there, end its processes there and add --accept-missing-disks",
+      lack, context.witness_name ? "its witness is too new or too old to" : "it has no witness to");
 }
 
 void RunWitness::tell(const Context& context) const {
