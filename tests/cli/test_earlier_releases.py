@@ -59,6 +59,9 @@ def test_a_safe_run_and_its_branch_go_on_to_the_record_of_0_5_1(lab, name):
     accept = [ACCEPT] * (is_misread := name in MISREAD)
     logs = [lab.call("branch", "run", "--out", "branch", "--duration", 450, "--processes", 1, *accept).stderr]
     assert files_of(run) == before
+    if "/host" in name:  # one disk of two
+        assert "--accept-missing-disks" in lab.call("resume", "run", *accept, expect=2).stderr
+        accept.append("--accept-missing-disks")
     logs.append(lab.call("resume", "run", "--duration", 200, "--processes", 3, *accept).stderr)
     assert lab.report()["first_step"] == saved
     logs.append(lab.call("resume", "run", "--duration", 450).stderr)

@@ -28,7 +28,8 @@ def test_machines_convert_a_run_alike_and_go_on_to_the_record_of_0_5_1(lab, shar
     cluster = Cluster(lab, 3 if shared_folder else 2, shared_folder)
     for each in [0] if shared_folder else cluster.all:
         stored(lab, f"0.5.1/host{each}", cluster.folders[each])
-    assert set(ends([cluster.resume(each, "--duration", 450, ACCEPT) for each in cluster.all])) == {0}
+    word = ["--accept-missing-disks"] * shared_folder  # which has only one of the two disks
+    assert set(ends([cluster.resume(each, "--duration", 450, ACCEPT, *word) for each in cluster.all])) == {0}
     for folder in cluster.folders:
         assert lab.report(folder)["first_step"] == 200
         assert CONTINUED["0.5.1/host0"].items() <= lab.report(folder).items()
