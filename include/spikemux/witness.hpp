@@ -77,6 +77,9 @@ struct WitnessOptions {
   std::vector<Path> candidates = {};
   /// It gets an address and the run's key, and must not block. Without it, every address is a folder.
   std::function<std::unique_ptr<Witness>(const std::string&, std::uint64_t)> open = {};
+  /// Unless it is 0, a run whose files name no witness has its record under this, in place of RunOptions::id.
+  /// A new run that gives an earlier one's key is refused as if it had lost that run's steps.
+  std::uint64_t key = 0;
   /// For an application that goes on without machines by itself: several disks need a witness.
   bool is_required = false;
   /// For an application that never goes on without its first machine, whose disk then vouches for the rest.

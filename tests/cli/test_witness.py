@@ -5,6 +5,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from cluster import Cluster, kill_all, with_shorter_list
@@ -141,7 +142,7 @@ def test_the_printed_commands_of_two_halves_take_no_step_back(lab, has_witness):
 def test_machines_that_share_no_folder_run_without_a_witness(lab):
     cluster = UnsharedCluster(lab, 3)
     log = refusal([cluster.run(each, "--evict-after", 5) for each in cluster.all])
-    assert "--evict-after needs a witness" in log
+    assert "--evict-after needs a witness" in log and "--evict-after never" in log
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
     runs = [cluster.run(each, "--duration", 50) for each in cluster.all]
     assert ends(runs) == [0] * 3 and all(run.log.count("has no witness") == 1 for run in runs)
@@ -196,6 +197,36 @@ def test_resuming_a_copy_does_not_displace_a_live_run(lab):
     cluster.finish()
 
 
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("command", ["run", "branch"])
+def test_a_repeated_command_that_finds_only_empty_disks_begins_anew_only_at_the_users_word(
+    lab, command, machines
+):
+    cluster = Cluster(lab, machines)
+    lab.call("run", MODEL, "--out", "origin", "--duration", 20, *lab.audit)
+    given = ("--witness", lab.path) * (machines == 1)
+
+    def give(*options):
+        start = (command, MODEL if command == "run" else "origin", *lab.audit, *given, *options)
+        return [
+            cluster.start(each, *start, "--out", folder, *cluster.host_options(each))
+            for each, folder in enumerate(cluster.folders)
+        ]
+
+    def lose_all_disks():
+        for folder in cluster.folders:
+            shutil.rmtree(lab.path / folder)
+
+    assert ends(give("--resume", "--duration", 50)) == [0] * machines
+    lose_all_disks()
+    expect_kept_steps(give("--resume", "--duration", 90), 500)
+    assert not any((lab.path / folder).exists() for folder in cluster.folders)
+    for options in (("--resume", LOST_STEPS), ()):
+        assert ends(give(*options, "--duration", 90)) == [0] * machines
+        lab.check()
+        lose_all_disks()
+
+
 def when_witness_is_away(run):
     status = run.when(lambda status: "witness_away" in status, "a wait for the witness")
     assert status["state"] == "waiting"
@@ -217,6 +248,16 @@ def test_a_run_waits_for_its_witness_and_goes_on(lab):
     assert not any("going on from" in run.log for run in runs)
     cluster.stop(runs)
     cluster.finish()
+
+
+@needs_gates
+def test_a_start_that_waits_for_its_witness_denies_no_saved_step(lab, monkeypatch):
+    lab.call("run", MODEL, "--out", "run", "--duration", 50, "--witness", folder_for_witness(lab))
+    with Gates(lab, monkeypatch).closed("sync", "spikemux-witness-"):
+        run = lab.start("resume", "run", "--duration", 70)
+        assert when_witness_is_away(run)["last_saved_step"] == 500
+        time.sleep(6)  # The first line of progress is due after 5 s.
+    assert run.end() == 0 and "saved until 0 ms" not in run.log
 
 
 @needs_gates

@@ -170,7 +170,7 @@ void RunWitness::find_a_place(Context& context) {
              context.sites.count() > 1) {
     refuse_if(
         "--evict-after needs a witness, and the machines share no folder that could be one; give --witness a "
-        "folder that they share, or an etcd:// address");
+        "folder that they share or an etcd:// address, or give --evict-after never");
   }
 }
 

@@ -110,6 +110,7 @@ class RankRun {
     options.left_out = job_.evicted;
     options.witness.accepts_missing_disks = consent.missing_disks;
     options.witness.accepts_new_witness = consent.new_witness;
+    options.witness.key = job_.manifest.witness_key;
     options.witness.memory = job_.memory.get();
     options.disk_budget = job_.settings.disk_budget;
     options.witness.open = [this](const std::string& address, std::uint64_t key) {

@@ -37,7 +37,8 @@ void Progress::update(const ProcessStatus& status, Duration waited, TimePoint no
   } else if (!speed_from_ || status.done_step <= speed_from_->step) {
     speed_from_ = {now, status.done_step};
   }
-  if (!shows_line_ || now == began_) return;
+  // A start that waits for the witness does not yet know what is saved.
+  if (!shows_line_ || now == began_ || !status.witness_away.empty()) return;
   if (on_terminal_) {
     show_in_place(line(status, now));
   } else if (status.waiting_for.empty() && next_line_.due(now - *began_)) {

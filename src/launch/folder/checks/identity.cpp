@@ -1,8 +1,12 @@
 #include "launch/folder/checks/identity.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
 
 #include "launch/folder/files/change_file.hpp"
+#include "launch/system/files.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::launch {
@@ -42,6 +46,13 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (differ(wanted.restarts, held.restarts))
     return "a branch that restarts other initial values, or whose origin does";
   return {};
+}
+
+std::uint64_t key_of_command(const Path& folder, const Manifest& run) {
+  const Origin origin = run.origin.value_or(Origin());
+  const std::array<std::uint64_t, 7> facts{
+      geteuid(), run.model, run.names, run.origins_run, origin.step, origin.model, run.restarts.value_or(0)};
+  return checksum(std::as_bytes(std::span(facts)), checksum(text_bytes(plain_absolute(folder).native()))) | 1;
 }
 
 bool has_other_changes(const Path& folder, const Manifest& branch) try {

@@ -20,4 +20,7 @@ std::optional<Origin> origin_to_load(const Manifest& manifest);
 /// Throws InputError if the run that `folder` holds is another than a command asks for.
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held);
 
+/// The same whenever this user begins that `run` under that path.
+std::uint64_t key_of_command(const Path& folder, const Manifest& run);
+
 }  // namespace spikemux::launch

@@ -47,6 +47,7 @@ Json json_of(const Manifest& manifest) {
   for (const Digest trace : manifest.used_secrets) json["used_secrets"].push_back(hex(trace));
   for (const Digest trace : manifest.barred_secrets) json["barred_secrets"].push_back(hex(trace));
   if (manifest.has_host_list) json["host_list"] = true;
+  if (manifest.witness_key != 0) json["witness_key"] = hex(manifest.witness_key);
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   if (!manifest.origins_place.empty()) json["origins_place"] = json_of_path(manifest.origins_place);
   if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
@@ -131,6 +132,7 @@ Manifest manifest_from(std::string_view text) try {
   for (const Json& trace : json.value("barred_secrets", Json::array()))
     manifest.barred_secrets.insert(from_hex(trace));
   manifest.has_host_list = json.value("host_list", false);
+  manifest.witness_key = digest_under("witness_key", json).value_or(0);
   manifest.earlier_results = json.value("earlier_results", "");
   manifest.recordings_unknown_until = json.value("recordings_unknown_until", Step());
   const double unstated_limit = conversion::began_before_0_8(manifest) ? 0 : sim::infinity;

@@ -54,6 +54,7 @@ struct Manifest {
   std::set<Digest> used_secrets = {};        ///< Traces of those that earlier commands had on several disks.
   std::set<Digest> barred_secrets = {};      ///< Those of them that it had when it last needed a new one.
   bool has_host_list = false;  ///< The last command had several --hosts, so the folder needs a machine file.
+  std::uint64_t witness_key = 0;  ///< See WitnessOptions::key.
 
   // Of a branch.
   std::optional<Origin> origin = {};       ///< Its folder may differ between machines.

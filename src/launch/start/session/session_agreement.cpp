@@ -315,7 +315,10 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   Options options = changed(newest.options, std::move(changes));
   if (common_part(options) != common_part(newest.options)) ++newest.revision;
   newest.options = std::move(options);
-  if (newest.run == 0) newest.run = request_.script_run != 0 ? request_.script_run : random_id();
+  if (newest.run != 0) return newest;
+  newest.run = request_.script_run != 0 ? request_.script_run : random_id();
+  // An earlier job may have given this command on other disks, and then only its witness knows of it.
+  if (request_.resume_if_started) newest.witness_key = key_of_command(job_.folder, newest);
   return newest;
 }
 
