@@ -13,14 +13,14 @@ missed, and a job could end with 0 and its record hidden on one node ([1031](bug
 
 **The rule.** A task enters only a folder that holds `is-shared`. Each node leaves a note in the folder, and then lists the notes. The later of two nodes sees both, and makes the mark, so nobody
 polls. A folder below a mount point is seen by one node, and never gets it, whether it is stale or new. The mark lasts, so a requeued job or a last healthy node needs no second proof, and
-the script skips the step when it sees the mark. The user, or the node that submitted the job, needs no second node either.
+the script skips the step when it sees the mark. The user needs no second node either. The node that submitted the job does, since it may have lost the mount meanwhile ([1441](bugs/1441-the-submitting-node-marks-its-mount-point.md)).
 
-A task without the mark refuses the run. The script already knew what to do with that: it leaves out a node that twice refuses what others accept, and ends with 2 if all refuse.
+If no node sees the mark, the script asks the user for it and ends with 2. Otherwise a task without the mark refuses the run, and the script leaves out a node that twice refuses what others accept.
 
 **What it costs.** A job of one node needs the mark from its user. A job of two cannot begin a new run if one lacks the mount or hangs, since nothing tells which is right.
 A node without the mount is left with a folder that holds only its note.
 
-**What it does not cover.** Two nodes may lack an inner mount, and share the writable mount point on an outer one. If the script's node is one of them, they mark that folder.
+**What it does not cover.** Two nodes may lack an inner mount, and share the writable mount point on an outer one. If the script's node is one of them, they mark that folder ([1360](bugs/1360-two-nodes-share-what-lies-below-a-mount.md)).
 An MPI job without the script may have a folder on each node by design, so it insists on the mark only with `SPIKEMUX_SHARED_FOLDER`.
 
 **A script's job** has no later attempt and no requeue, and its tasks meet before they begin. The first leaves a random name in `--out`, and all refuse unless each sees it.

@@ -65,7 +65,7 @@ find_command() {
 mark_if_shared() {
   mkdir -p -- "$1" && : >"$1/.seen-by-$SLURMD_NODENAME" || return
   local seen=("$1"/.seen-by-*)
-  if ((${#seen[@]} > 1)) || [[ $(uname -n) == "$SLURM_SUBMIT_HOST" ]]; then : >>"$1/is-shared"; fi
+  if ((${#seen[@]} > 1)); then : >>"$1/is-shared"; fi
   [[ -e $1/is-shared ]] && rm -f -- "$1"/.seen-by-* && echo
 }
 
@@ -75,6 +75,16 @@ mark_folder() {
     answer_within 60 srun --job-name=marker --mpi=none --export=ALL --overlap --kill-on-bad-exit=0 --output=all \
       bash -c "$(declare -f mark_if_shared); mark_if_shared \"\$1\"" bash "$folder"
 } >/dev/null
+
+# shellcheck disable=SC2317  # answer_within calls it.
+lacks_mark() { [[ ! -e $folder/is-shared ]] && echo; }
+
+# Ranks would refuse the folder too, but their step would never end while one of them hangs.
+ask_for_mark() {
+  echo "job.sh: no two nodes could write to $folder, so it may lie below a mount point; if the folder is right, give this" \
+    "where you can see it, and submit the job again: $(printf 'mkdir -p %q && touch %q' "$folder" "$folder/is-shared")" >&2
+  exit 2
+}
 
 status_of() {
   [[ -z $has_disk_hung ]] && answer_within 10 spikemux status "$folder" --json | grep -Po "\"$1\":\"?\K\w+"
@@ -598,7 +608,7 @@ first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM
 trap on_sigusr1 USR1
 command=$(find_command)
-mark_folder
+if ! mark_folder && answer_within 10 lacks_mark >/dev/null; then ask_for_mark; fi
 attempt "$@"
 until has_ended || ! prepare_next_attempt || [[ $terminated$stop_wanted ]]; do attempt "$@"; done
 

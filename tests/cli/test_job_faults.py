@@ -33,7 +33,6 @@ class Job(Command):
         slurm = {
             "PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}",
             "SLURM_JOB_ID": "7",
-            "SLURM_SUBMIT_HOST": "login",
             "SLURM_MPI_TYPE": plugin,
             "SLURM_JOB_NODELIST": ",".join(nodes),
             "SLURM_TASKS_PER_NODE": f"1(x{len(nodes)})",

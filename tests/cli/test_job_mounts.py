@@ -3,8 +3,9 @@
 import os
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import MODEL
-from test_job_faults import Job
+from test_job_faults import HANG, Job
 from test_tasks import MPIEXEC, needs_mpi, variables_for_nodes
 
 SHORT = ("--duration", 60, "--timeout", 3)
@@ -51,9 +52,9 @@ def test_a_stale_run_below_the_mount_point_is_not_continued(lab):
 
 
 @pytest.mark.parametrize("nodes", ["a", "ab"])
-def test_no_run_begins_in_a_folder_that_only_one_node_sees(lab, nodes):
+def test_no_run_begins_in_a_folder_that_only_one_node_sees_even_if_it_has_submitted_the_job(lab, nodes):
     unmount(lab, "a")
-    job = Job(lab, *SHORT, nodes=nodes, cwd="below-a")
+    job = Job(lab, *SHORT, nodes=nodes, cwd="below-a", SLURM_SUBMIT_HOST=os.uname().nodename)
     assert job.end() == 2 and "touch run/is-shared" in job.log
     assert not stray_runs(lab) and lab.status() is None
 
@@ -67,6 +68,20 @@ def test_a_lone_node_goes_on_in_a_folder_that_an_earlier_job_has_proved(lab):
     lab.check()
 
 
-def test_the_node_that_has_submitted_a_job_sees_the_folder_that_was_meant(lab):
-    assert Job(lab, *SHORT, nodes="a", SLURM_SUBMIT_HOST=os.uname().nodename).end() == 0
+def test_a_job_of_two_asks_for_the_mark_if_one_node_hangs(lab):
+    (lab.path / "on-b").write_text(HANG)
+    (lab.path / "mount-b").write_text("exit")  # Its marker leaves no note either.
+    job = Job(lab, *SHORT, nodes="ab")
+    assert job.end() == 2 and "touch run/is-shared" in job.log
+    (lab.path / "run/is-shared").touch()
+    job = Job(lab, *SHORT, nodes="ab")
+    assert job.end() == 0 and job.left_out() == ["b"]
     lab.check()
+
+
+@open_bug(1360, "two nodes that share what lies below a mount point mark it")
+def test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share(lab):
+    unmount(lab, "a")
+    (lab.path / "mount-b").write_text((lab.path / "mount-a").read_text())
+    job = Job(lab, *SHORT, cwd="below-a")
+    demand(job.end() != 0 or lab.status() is not None, job.log)

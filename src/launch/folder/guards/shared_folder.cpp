@@ -14,7 +14,8 @@ void require_shared_folder(const Path& folder) {
   if (std::getenv("SPIKEMUX_SHARED_FOLDER") == nullptr || is_there(mark)) return;
   throw InputError(fmt::format(
       "this node does not see {}: it lacks the mount, or no two nodes could write to that folder; "
-      "for a job of one node, give this before you submit it: mkdir -p {} && touch {}",
+      "if the folder is right, give this where you can see it, and submit the job again: "
+      "mkdir -p {} && touch {}",
       mark.string(), shell_word(folder), shell_word(mark)));
 }
 
