@@ -4,7 +4,7 @@
 #include <array>
 
 #include "cli/commands.hpp"
-#include "cli/pinning_disk.hpp"
+#include "cli/copying_disk.hpp"
 #include "cli/printing.hpp"
 #include "cli/run_reader.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
@@ -126,13 +126,13 @@ int weights(const Arguments& arguments) {
   const bool are_scripts = manifest.has_changes() && !are_learned;
   if (are_scripts) launch::require_parting_edit(folder, reached);
   if (manifest.has_changes()) launch::mention_lost_parting_edit(folder);
+  const std::unique_ptr<CopyingDisk> disk = make_copying_disk();
   const auto check = [&](const StoredCheckpoint& saved) {
+    if (!has_finished(folder)) disk->copy_open_files();  // A finished run removes nothing.
     if (!manifest.has_changes()) return;
     launch::require_same_changes(saved.step, saved.items->totals(),
                                  launch::digest_of_changes_in(folder, saved.step), folder);
   };
-  // A finished run removes nothing, so its folder stays untouched.
-  const auto disk = are_learned && !has_finished(folder) ? make_pinning_disk(folder) : make_system_disk();
   const sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
   std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.
   export_chosen_weights(arguments, model, type, [&]() -> sim::WeightReader& {

@@ -1,5 +1,6 @@
 """Readers whose disk answers more slowly than the run's."""
 
+import contextlib
 import errno
 import os
 import signal
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, PROGRAM, send, until
 
 MANY_WEIGHTS = """
@@ -32,6 +34,7 @@ indegree = 200
 synapse_type = "learning"
 weight = 0.01
 """
+LEARNING = ("--processes", 1, "--threads", 1, "--checkpoint-every", 20, "--weights-every", "checkpoint")
 
 
 @needs_gates
@@ -42,26 +45,75 @@ def test_weights_are_read_from_a_run_that_saves_faster_than_folders_are_listed(l
     assert subprocess.run(words, cwd=lab.path, env=slow, capture_output=True, timeout=60, check=True).stdout
 
 
-@needs_gates
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint(lab, is_killed):
-    """The reader waits at a full pipe."""
-    model = lab.path / "model.toml"
-    model.write_text(MANY_WEIGHTS)
-    run = lab.start("run", model, "--out", "run", *ENDLESS, "--threads", 1, "--checkpoint-every", 20)
+def start_learning(lab, *options):
+    (lab.path / "model.toml").write_text(MANY_WEIGHTS)
+    run = lab.start("run", "model.toml", "--out", "run", *ENDLESS, *LEARNING, *options)
     run.when_saved_again()
-    (lab.path / "removed").symlink_to(str(errno.ESTALE))
-    nfs = os.environ | {"LD_PRELOAD": str(MOCKS / "libbad_disk.so"), "MOCK_BAD_DISK": str(lab.path)}
+    return run
+
+
+@contextlib.contextmanager
+def slow_reader(lab, **variables):
+    """It has given its first rows, and waits at a full pipe."""
     words = [PROGRAM, "weights", "run", "--synapse-type", "learning"]
-    with subprocess.Popen(words, cwd=lab.path, env=nfs, stdout=subprocess.PIPE, process_group=0) as reader:
-        assert reader.stdout.readline().startswith(b"source")
+    with subprocess.Popen(words, cwd=lab.path, env=os.environ | variables, stdout=subprocess.PIPE) as reader:
+        assert reader.stdout.readline().startswith(b"source") and reader.stdout.readline()
+        yield reader
+
+
+def open_files(pid):
+    return [os.readlink(link) for link in Path(f"/proc/{pid}/fd").iterdir()]
+
+
+NO_ROOM = pytest.param(False, marks=open_bug(1361, "without a copy, the reader needs the run's files"))
+
+
+@needs_gates
+@pytest.mark.parametrize("has_room", [True, NO_ROOM])
+def test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint(lab, has_room):
+    start_learning(lab)
+    (lab.path / "removed").symlink_to(str(errno.ESTALE))
+    if not has_room:
+        (lab.path / "free").symlink_to("100000")
+    with slow_reader(lab, LD_PRELOAD=str(MOCKS / "libbad_disk.so"), MOCK_BAD_DISK=str(lab.path)) as reader:
         parts = list(lab.path.glob("run/checkpoints/**/*.state"))
         until(lambda: not any(map(Path.exists, parts)), "the run to remove what is read")
-        if is_killed:
-            send([-reader.pid], signal.SIGKILL)
-        rows = sum(1 for _ in reader.stdout)
-    assert is_killed or (reader.returncode, rows) == (0, 400_000)
-    assert not list(lab.path.glob("run/reading-*"))
+        rows = 1 + sum(1 for _ in reader.stdout)
+    demand((reader.returncode, rows) == (0, 400_000))
+
+
+def test_weights_are_read_in_place_without_a_folder_for_the_copy(lab, monkeypatch):
+    start_learning(lab).stop()
+    words = ("weights", "run", "--synapse-type", "learning")
+    copied = lab.call(*words)
+    monkeypatch.setenv("TMPDIR", str(lab.path / "missing"))
+    in_place = lab.call(*words)
+    assert in_place.stdout == copied.stdout
+    assert "TMPDIR" in in_place.stderr and "TMPDIR" not in copied.stderr
+
+
+def test_a_slow_reader_takes_none_of_a_live_runs_room(lab):
+    (lab.path / "model.toml").write_text(MANY_WEIGHTS)
+    lab.call("run", "model.toml", "--out", "one", *LEARNING, "--duration", 20)
+    checkpoint = sum(file.stat().st_size for file in lab.path.glob("one/checkpoints/step*/*"))
+    silent = ("--set", "population.0.params.I_e=0")  # so that no record grows
+    run = start_learning(lab, *silent, "--disk-budget", int(3.6 * checkpoint))
+    with slow_reader(lab) as reader:
+        for _ in range(4):
+            run.when_saved_again()
+        assert not [file for file in open_files(reader.pid) if "/checkpoints/" in file]
+        assert sum(1 for _ in reader.stdout) == 400_000 - 1
+    assert run.process.poll() is None, run.log
+
+
+def test_a_reader_that_is_killed_with_all_its_processes_leaves_nothing(lab):
+    start_learning(lab).stop()
+    (lab.path / "tmp").mkdir()
+    before = sorted(lab.path.rglob("*"))
+    with slow_reader(lab, TMPDIR=str(lab.path / "tmp")) as reader:
+        children = Path(f"/proc/{reader.pid}/task/{reader.pid}/children").read_text().split()
+        send([*map(int, children), reader.pid], signal.SIGKILL)
+    assert sorted(lab.path.rglob("*")) == before
 
 
 @needs_gates

@@ -3,7 +3,7 @@
 //   open-INODE, read-INODE   the errno with which that call fails on that file
 //   name-INODE-NAME          the errno with which any look at that name in that folder fails
 //   mkdir-INODE              the errno with which no folder can be made in that one
-//   removed                  the errno with which a file without a name cannot be read, as on NFS
+//   removed                  the errno with which a removed file of checkpoints cannot be read, as on NFS
 //   quota                    how many files of checkpoints a folder may hold
 //   free                     the bytes that every disk says are free
 #include <fcntl.h>
@@ -28,7 +28,8 @@ std::string setting(const std::string& name) {
 int error_of(const std::string& call, int descriptor) {
   struct stat file {};
   if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) return 0;
-  const bool is_removed = call == "read" && file.st_nlink == 0 && !setting("removed").empty();
+  const bool is_removed = call == "read" && file.st_nlink == 0 && !setting("removed").empty() &&
+                          path_of(descriptor).find("/checkpoints/") != std::string::npos;
   return std::atoi(setting(is_removed ? "removed" : call + "-" + std::to_string(file.st_ino)).c_str());
 }
 
