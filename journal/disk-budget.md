@@ -28,8 +28,8 @@ Many processes write into one folder, and measuring it takes a request for each 
 | The leader measures before a save, and grants room; a process that outgrows its grant measures again | Built first. Four processes with a large tail of samples measured at once, and each took the same last room: 45.8 MB in a budget of 44. |
 | The same, but a grant is a limit during the save | Chosen. The grants add up to what is left, so no race can pass it. |
 
-Each process asks for its checkpoint, its link, its copies and its tail of the record. The leader also gets half of what nobody has asked for, and all of it between saves, when only the record grows.
-So a wrong estimate can only stop a run a little before its budget is used up.
+Each process asks for its checkpoint, its link, its tail of the record, and for its copies at the sizes that their owners state ([1445](bugs/1445-no-room-for-a-small-process-copies.md)). The leader also gets half of what nobody has asked for, and all of it between saves, when only the record grows.
+Spare room is divided in proportion to what was asked, so a process that asks for far too little stops the run although the folder has room.
 
 A recovery cannot tell what each process will write, and its leader frees room that the others need. There each process measures when it has used half of an even share. Several that share a folder may then pass a budget
 that is too small, by what they write at once, before they stop. We did not see that happen.

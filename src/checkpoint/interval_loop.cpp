@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/recovery/final_check.hpp"
@@ -394,14 +395,19 @@ void IntervalLoop::add_state(SaveJob& job) {
 
 void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Slices slices) {
   if (!options_.disk_budget) return;
-  const std::uint64_t files = 1 + context_.ring.layout_for(chain).copied_to(context_.rank()).size();
   const bool is_alone = context_.sites.count() == 1;
+  const std::uint64_t link = slices != 0 ? brief_bytes_ + forms_->own_bytes_in(slices) : 0;
   // A checkpoint holds the newest entries too, and a keeper gets those of all processes.
   const std::uint64_t tail =
       std::min<std::uint64_t>(std::exchange(cut_bytes_, 0) + saver_->backlog_bytes(), Saver::max_tail_bytes);
-  std::uint64_t bytes = files * (part_bytes + tail);
-  if (context_.keeps_record()) bytes += context_.kept_series().size() * context_.communicator.size() * tail;
-  if (slices != 0) bytes += (is_alone ? 2 : files) * (brief_bytes_ + forms_->own_bytes_in(slices));
+  // A copy is as large as its owner's files. After those of each rank comes the sum of all tails.
+  std::vector<std::uint64_t> sizes(context_.communicator.size() + 1);
+  sizes[context_.rank()] = part_bytes + tail + link;
+  sizes.back() = tail;
+  sizes = all_reduce(context_.communicator, Channel::main, sizes, Reduction::sum);
+  std::uint64_t bytes = sizes[context_.rank()] + (is_alone ? link : 0);
+  for (const Rank owner : context_.ring.layout_for(chain).copied_to(context_.rank())) bytes += sizes[owner];
+  if (context_.keeps_record()) bytes += context_.kept_series().size() * sizes.back();
   // A single disk copies a whole checkpoint once a brief one builds on it.
   if (is_alone && follows_whole_ && form_ != Form::whole) bytes += simulation_.state_bytes();
   follows_whole_ = form_ == Form::whole && part_bytes > 0;

@@ -158,6 +158,28 @@ def test_a_small_budget_stops_a_run_within_it_and_the_planned_one_lets_it_go_on(
     lab.call("compare", "run", "reference")
 
 
+@pytest.mark.parametrize("weights_every", ["checkpoint", "4checkpoints"])
+def test_a_process_without_synapses_has_room_for_its_copy_of_anothers(lab, monkeypatch, weights_every):
+    (lab.path / "m.toml").write_text(network(targets=3, indegree=400_000))
+    options = ("--processes", 4, "--checkpoint-every", 45, "--weights-every", weights_every)
+    room = planned(lab, *options, "--machines", 2, "--disks", 2)
+    cluster = Cluster(lab, 2)
+    peak = watch(lab, monkeypatch, cluster.folders)
+    on_all(cluster, *options, "--disk-budget", room)
+    assert peak() <= room
+
+
+@pytest.mark.parametrize(("neurons", "recorders"), [(1, 1), (2, 1), (1, 3)])
+def test_the_plan_grows_at_least_as_fast_as_the_record_of_few_neurons(lab, neurons, recorders):
+    """Only a long run outgrows the plan's allowances, so this compares what further steps add."""
+    meters = "".join(VOLTAGES.replace('"V"', f'"V{nth}"') for nth in range(recorders))
+    (lab.path / "m.toml").write_text(network(20_000, neurons, 1, "static_synapse") + meters)
+    lab.call("run", "m.toml", "--out", "run", "--duration", 500, "--set", "stimulus.0.rate=0", "--threads", 1)
+    stored = sum(file.stat().st_size for file in lab.path.glob("run/record/**/*") if file.is_file())
+    plans = [planned(lab, "--duration", 500 * times, "--rate", 0) for times in (100_000, 200_000)]
+    assert stored <= (plans[1] - plans[0]) / 100_000 < 2 * stored
+
+
 def test_a_budget_is_kept_until_another_is_given(lab):
     lab.call("run", MODEL, "--out", "run", "--duration", 30, "--disk-budget", "2 MiB")
     with (lab.path / "run/other").open("wb") as file:

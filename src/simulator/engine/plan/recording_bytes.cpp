@@ -1,6 +1,7 @@
 #include "simulator/engine/plan/recording_bytes.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "simulator/dynamics/groups/sample_store.hpp"
 #include "simulator/synapses/list.hpp"
@@ -19,6 +20,8 @@ constexpr double stored_spike_bytes = 3;
 constexpr double packed_sample_bytes = 9;
 constexpr double sample_backlog_bytes = 32 << 20;
 constexpr double sample_round_bytes = 15e6;
+/// The first sample of a frame also states its step, recorder, neuron and index.
+constexpr double frame_key_bytes = 16;
 
 double learning_synapses_onto(const Model& model, SynapseType type, const NeuronSet& neurons) {
   double synapses = 0;
@@ -50,14 +53,23 @@ double samples_in_a_frame(const Model& model, const Recorder& recorder) {
   return std::visit(Cases{of_meter, of_sampler}, recorder.model);
 }
 
+/// Each further neuron is stated by its distance from the one before, in bytes of seven bits.
+double packed_frame_bytes(const Model& model, const Recorder& recorder) {
+  const double samples = samples_in_a_frame(model, recorder);
+  if (samples == 0) return 0;
+  const auto neurons = static_cast<double>(recorder.neurons.size());
+  const double longer_distances = (neurons - 1) * std::log2(model.neurons() / neurons) / 7;
+  return frame_key_bytes + samples * packed_sample_bytes + longer_distances;
+}
+
 double packed_bytes_of_all_samples(const Model& model) {
-  double samples = 0;
+  double bytes = 0;
   for (const Recorder& recorder : model.recorders) {
     const Step last = std::min(recorder.stop, model.last_step);
     const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
-    samples += samples_in_a_frame(model, recorder) * frames;
+    bytes += packed_frame_bytes(model, recorder) * frames;
   }
-  return samples * packed_sample_bytes;
+  return bytes;
 }
 
 }  // namespace
