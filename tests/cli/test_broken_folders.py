@@ -35,6 +35,19 @@ def test_a_machine_with_a_broken_inode_goes_on_with_an_empty_folder(lab, monkeyp
     lab.check()
 
 
+@pytest.mark.parametrize(
+    "name", ["model/model.toml", "model/given.toml", "status/rank-1", "status/launcher-1"]
+)
+def test_so_does_a_machine_with_a_broken_inode_further_down(lab, monkeypatch, name):
+    cluster = Cluster(lab, 3).run_until(60, "--threads", 1)
+    file = lab.path / "disk1" / name
+    assert file.exists()
+    corrupt(lab, monkeypatch, "name", file.parent, file.name)
+    cluster.resume_until(90, "--timeout", 20)
+    assert lab.report()["first_step"] == 600 and set_aside(lab) == ["disk1"]
+    lab.check()
+
+
 def test_a_folder_that_takes_no_new_name_stops_no_run(lab, monkeypatch):
     cluster = Cluster(lab, 3).run_until(60, "--threads", 1, "--checkpoint-every", 30)
     corrupt(lab, monkeypatch, "mkdir", "disk2/checkpoints")

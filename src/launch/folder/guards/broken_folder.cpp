@@ -30,6 +30,18 @@ bool is_corrupt(const Path& path) try {
   return tells_of_corruption(error);
 }
 
+/// Checkpoints and the record have copies of their own, so a broken file among them bars nothing.
+bool bars_the_run(const Path& path) try {
+  if (is_corrupt(path)) return true;
+  if (path.filename() == "checkpoints" || path.filename() == "record" || is_a_link(path) ||
+      !is_a_folder(path))
+    return false;
+  return std::ranges::any_of(names_in(path),
+                             [&](const std::string& name) { return bars_the_run(path / name); });
+} catch (const DiskError& error) {
+  return tells_of_corruption(error);
+}
+
 /// Each machine of the list has a file in its folder. The folder that a command works in cannot be replaced.
 bool can_be_replaced(const Path& folder, const HostOptions& host_options) {
   const auto is_machines = [](const std::string& name) { return is_numbered(name, "machine-", ".json"); };
@@ -77,7 +89,7 @@ bool note_broken_folder(const Path& folder, const HostOptions& host_options) try
 bool set_aside_if_broken(const Path& folder, const HostOptions& host_options) {
   const auto is_broken = [&] {
     return std::ranges::any_of(names_in(folder), [&](const std::string& name) {
-      return name == note_name || (is_of_run(name) && is_corrupt(folder / name));
+      return name == note_name || (is_of_run(name) && bars_the_run(folder / name));
     });
   };
   try {

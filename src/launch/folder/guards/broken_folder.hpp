@@ -13,7 +13,7 @@ bool tells_of_corruption(const DiskError& error);
 /// For a process that has met such an error. False if the folder cannot or must not be set aside.
 bool note_broken_folder(const Path& folder, const HostOptions& host_options);
 
-/// If that was noted, or if one of the run's own names at the top is corrupt, puts a folder with only the
+/// If that was noted, or if a name that the run cannot do without is corrupt, puts a folder with only the
 /// user's files in its place. It removes nothing, and leaves alone a folder that is shared or in use.
 bool set_aside_if_broken(const Path& folder, const HostOptions& host_options);
 
