@@ -45,7 +45,7 @@ TEST_P(FailingSuccessor, LeavesTwoCopiesWhicheverCallMeetsABrokenFile) {
 TEST_P(FailingSuccessor, StopsTheRunAndLosesNothingWhicheverCallItsQuotaRefuses) {
   store_and_fail_with<OverQuota>();
   int calls = 0;
-  for (; !HasFailure(); calls += 3) {
+  for (; !HasFailure(); ++calls) {
     SCOPED_TRACE(calls);
     put_back();
     allowed = calls;

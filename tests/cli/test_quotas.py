@@ -75,10 +75,20 @@ def test_whole_checkpoints_leave_the_room_to_go_on_without_them(lab, monkeypatch
     lab.call("resume", "run", "--duration", 45)
 
 
-def test_a_run_stops_if_its_quota_refuses_only_the_names_of_slices(lab, monkeypatch):
+@pytest.mark.parametrize("saved", [0, 150])
+def test_a_run_stops_if_its_quota_refuses_only_the_names_of_slices(lab, monkeypatch, saved):
     set_quota(lab, monkeypatch, 10, "no")
+    if saved:
+        run_layers(lab, "8checkpoints", "--duration", 15)
     (lab.path / "unnamed").symlink_to("/slices/")
-    assert "--disk-budget" in run_layers(lab, "8checkpoints", "--duration", 45, expect=3).stderr
+    assert "--disk-budget" in run_layers(lab, "8checkpoints", "--duration", 45, "--resume", expect=3).stderr
+    assert lab.status()["last_saved_step"] == saved
+    (lab.path / "unnamed").unlink()
+    lab.call("resume", "run")
+    assert (lab.report()["first_step"], lab.report()["last_step"]) == (saved, 450)
+    assert any(lab.path.glob("run/checkpoints/slices/*"))
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 45, "--weights-every", "checkpoint")
+    assert have_same_weights(lab, "run", "whole")
 
 
 @pytest.mark.parametrize("wholes", [1.5, 2.5, 3.08])
@@ -94,9 +104,9 @@ def test_a_run_goes_on_in_a_budget_without_lasting_room_for_three_whole_checkpoi
     assert lab.report()["recoveries"] == 0
 
 
-def resume_on_six(lab, monkeypatch, machines, limited, factor, duration=240):
+def resume_on_six(lab, monkeypatch, machines, limited, factor, duration=240, cluster=None):
     """A run of so many `machines` goes on with six, of which the last `limited` have a quota."""
-    cluster = Cluster(lab, 6)
+    cluster = cluster or Cluster(lab, 6)
     run_on(cluster.only(range(machines)), "8checkpoints", 150)
     set_quota(lab, monkeypatch, factor, "user-hard", cluster.folders[-limited:])
     cluster.renew_secret()
@@ -127,9 +137,15 @@ def test_a_run_goes_on_though_its_last_slices_only_just_fit(lab, monkeypatch):
 
 
 def test_a_replay_without_room_for_its_files_stops_the_run_and_loses_nothing(lab, monkeypatch):
-    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, 0.04)
+    cluster = Cluster(lab, 6)
+    ends, logs = resume_on_six(lab, monkeypatch, 2, 4, 0.04, cluster=cluster)
     assert ends == [3] * 6 and "--disk-budget" in logs, logs
     assert lab.status()["last_saved_step"] == 1500
+    monkeypatch.delenv("LD_PRELOAD")
+    cluster.resume_until(240)
+    assert lab.report()["first_step"] == 1500
+    lab.call("run", "m.toml", "--out", "whole", "--duration", 240, "--weights-every", "checkpoint")
+    assert have_same_weights(lab, "run", "whole")
 
 
 def test_a_recovery_on_the_same_processes_goes_past_a_quota(lab, monkeypatch):

@@ -1,5 +1,6 @@
 """Disks with little room for spares, for an earlier release's record twice, or for a recovery."""
 
+import errno
 import os
 import resource
 import shutil
@@ -7,7 +8,7 @@ import subprocess
 
 import pytest
 from cluster import Cluster
-from gates import needs_gates
+from gates import Gates, needs_gates
 from lab import MOCKS, MODEL, PROGRAM, ROOT
 from trees import snapshot
 
@@ -90,6 +91,26 @@ def test_an_earlier_releases_run_goes_on_or_is_refused_unchanged_whatever_the_ro
             break
         assert stored_files(lab) == before
     assert done.returncode == 0, done.stderr
+
+
+@needs_gates
+@pytest.mark.parametrize("machines", [1, 3])
+def test_a_write_that_is_refused_during_a_conversion_loses_nothing(lab, monkeypatch, machines):
+    cluster, gates = Cluster(lab, machines, shared_folder=True), Gates(lab, monkeypatch)
+    for name in ("run", "undisturbed"):
+        shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / name)
+    saved = [*lab.path.glob("run/record/*.spikes"), *lab.path.glob("run/checkpoints/*/*")]
+    before = [file.read_bytes() for file in saved]
+    with gates.closed("write", "run/record/", error=errno.EDQUOT):
+        stopped = [cluster.resume(each, "--duration", 150) for each in cluster.all]
+        assert [each.end() for each in stopped] == [3] * machines
+    assert "--disk-budget" in "".join(each.log for each in stopped)
+    assert saved and [file.read_bytes() for file in saved] == before
+    runs = [cluster.resume(each, "--duration", 150) for each in cluster.all]
+    assert [run.end() for run in runs] == [0] * machines
+    lab.call("resume", "undisturbed", "--duration", 150)
+    assert lab.report()["first_step"] == lab.report("undisturbed")["first_step"] == 300
+    lab.call("compare", "run", "undisturbed")
 
 
 @pytest.mark.parametrize("machines", [1, 3])
