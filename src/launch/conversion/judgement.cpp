@@ -15,6 +15,7 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/changed_model.hpp"
 #include "simulator/changes/edit.hpp"
+#include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/branches/twin_trains.hpp"
@@ -434,13 +435,35 @@ bool was_merged_wrongly(const StoredText& text) try {
   return false;
 }
 
-void add_mistaken_merges(const Path& folder, const StoredText& text, Manifest& manifest) {
-  constexpr std::string_view reason =
+bool reversed_learned_weights(const StoredText& text, const Manifest& manifest) try {
+  const toml::array* types = text.document["synapse_type"].as_array();
+  const auto is_bounded = [](const toml::node& type) {
+    return type.at_path("model").value_or(std::string_view()).starts_with("stdp_synapse");
+  };
+  if (types == nullptr || std::none_of(types->begin(), types->end(), is_bounded)) return false;
+  const sim::Model model = launch::as_stored(text.model(manifest.quirks), text.copy, manifest);
+  if (!model.origin || model.origin->step == 0) return false;
+  for (std::size_t type = 0; type < model.synapse_types.size(); ++type) {
+    if (sim::reverses_weights(model.origin->model, model, type)) return true;
+  }
+  return false;
+} catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
+  return false;
+}
+
+void add_mistakes_of_branches(const Path& folder, const StoredText& text, Manifest& manifest) {
+  constexpr std::string_view of_merges =
       "releases up to 0.8.2 may have undone its origin's --set, as a branch took a stimulus for a new one";
-  if (!manifest.has_file(sim::origin_given_name)) return;
+  constexpr std::string_view of_signs =
+      "releases up to 0.8.2 let a branch give learned weights a Wmax of the other sign";
+  if (!manifest.origin) return;
   const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
-  if ((origin && origin->earlier_results.find(reason) != std::string::npos) || was_merged_wrongly(text))
-    add_reason(reason, true, manifest);
+  const auto is_origins = [&](std::string_view reason) {
+    return origin && origin->earlier_results.find(reason) != std::string::npos;
+  };
+  if (is_origins(of_merges) || (manifest.has_file(sim::origin_given_name) && was_merged_wrongly(text)))
+    add_reason(of_merges, true, manifest);
+  if (is_origins(of_signs) || reversed_learned_weights(text, manifest)) add_reason(of_signs, true, manifest);
 }
 
 }  // namespace
@@ -469,7 +492,7 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
   if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
   if (manifest.judged_for > 0) add_skipped_edge_text(folder, text, manifest);
-  add_mistaken_merges(folder, text, manifest);
+  add_mistakes_of_branches(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

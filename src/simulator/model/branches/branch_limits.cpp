@@ -98,6 +98,8 @@ class BranchLimits {
     }
     const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
     const std::string parameter = change.key.substr(change.key.find('.') + 1);
+    if (parameter == "Wmax" && reverses_weights(origin_, branch_, *change.now))
+      return {"the weights that the origin has learned need a Wmax of their own sign"};
     const SynapseRole role = role_of(type.model, parameter);
     if (role == SynapseRole::initial && learns(type))
       return {"that initial value would pair with spikes that the origin may have forgotten"};
@@ -197,6 +199,14 @@ class BranchLimits {
 };
 
 }  // namespace
+
+bool reverses_weights(const Model& origin, const Model& branch, std::size_t type) {
+  const auto is_negative_in = [&](const Model& model) {
+    return bound_of(model.synapse_types[type]).value_or(0) < 0;
+  };
+  return is_negative_in(origin) != is_negative_in(branch) &&
+         std::ranges::count(branch.projections, type, &Projection::type) > 0;
+}
 
 void check_first_weights(const Model& model) {
   for (const Projection& each : model.projections) {
