@@ -43,6 +43,7 @@ struct Source {
   std::vector<std::uint32_t> targets;
   std::vector<Step> delays;
   std::vector<double> weights;
+  std::vector<double> owns = {};  ///< Empty unless the rule keeps a Learned::own.
 };
 
 /// Keeps its batches, so that each finds what the one before has left.
@@ -56,6 +57,7 @@ class Kernel {
   /// Passes a spike of each source. One that fires several times is there as often, side by side.
   void transmit(const SynapseTypeSpec& type, Step step, const std::vector<Source*>& sources) {
     LearningSynapses synapses{&type, nullptr, 2 + step % 3, 6, 7, 1, first_target, 0, true};
+    synapses.doubles = learned_doubles(type);
     Bytes records;
     std::vector<RowSpike> rows;
     for (std::uint32_t id = 0; id < sources.size(); ++id) {
@@ -67,6 +69,7 @@ class Kernel {
         ByteWriter out(records);
         out.raw(std::as_bytes(std::span(&address, 1)).first(synapses.address_bytes));
         out.put(source.weights[i]);
+        if (!source.owns.empty()) out.put(source.owns[i]);
       }
       if (count > 0) rows.push_back({{records.size() / synapses.record_bytes() - count, count, id}, step});
     }
@@ -77,8 +80,10 @@ class Kernel {
         const Slot first = std::ranges::find(rows, part.id, &RowSpike::id)->first;
         for (Slot slot = part.first; slot < part.first + part.count; ++slot, ++at) {
           double& weight = source.weights[slot - first];
-          std::memcpy(&weight, &records[slot * synapses.record_bytes() + synapses.address_bytes],
-                      sizeof weight);
+          const std::byte* learned = &records[slot * synapses.record_bytes() + synapses.address_bytes];
+          std::memcpy(&weight, learned, sizeof weight);
+          if (!source.owns.empty())
+            std::memcpy(&source.owns[slot - first], learned + sizeof weight, sizeof(double));
           ASSERT_TRUE(targets_[at] == source.targets[slot - first] &&
                       delays_[at] == source.delays[slot - first] && sent_[at] == step &&
                       (!(weight < 1e38) || weights_[at] == static_cast<float>(weight)));
@@ -107,6 +112,7 @@ std::vector<Source> make_sources(const SynapseTypeSpec& type, Step shared_delay)
       source.delays.push_back(shared_delay != 0 ? shared_delay : 1 + random() % max_delay);
       source.weights.push_back(i % 50 == 49 ? 0 : 0.01 * static_cast<double>(1 + random() % 3000));
     }
+    if (const std::optional<double> own = initial_own(type)) source.owns.assign(size, *own);
   }
   return sources;
 }
@@ -122,9 +128,11 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
       Source& source = sources[s];
       for (int n = step == last_step ? 1 : spikes_of(targets + s, step); n > 0; --n) {
         for (std::size_t i = 0; i < source.weights.size(); ++i) {
-          source.weights[i] =
-              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], {source.weights[i]})
-                  .weight;
+          const Learned before = {source.weights[i], source.owns.empty() ? 0 : source.owns[i]};
+          const Learned after =
+              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], before);
+          source.weights[i] = after.weight;
+          if (!source.owns.empty()) source.owns[i] = after.own;
         }
         advance_trace(type, model.step_ms, step, source.trace);
       }
@@ -183,7 +191,8 @@ TEST_P(StdpParameters, GiveTheReferencesBits) {
     for (const bool tidy_up : {false, true}) {
       const std::vector<Source> learned = learn_in_batches(model, type, shared_delay, tidy_up);
       for (std::size_t s = 0; s < learned.size(); ++s)
-        EXPECT_TRUE(learned[s].weights == expected[s].weights) << s << ' ' << tidy_up;
+        EXPECT_TRUE(learned[s].weights == expected[s].weights && learned[s].owns == expected[s].owns)
+            << s << ' ' << tidy_up;
     }
   });
 }
@@ -220,7 +229,8 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple(StdpTripletSynapse{.Aplus_triplet = 1e-4, .Wmax = 25, .tau_plus = 4}, 0, false),
         std::tuple(StdpTripletSynapse{.Aplus_triplet = 1e-4, .Kplus = 2, .Kplus_triplet = 1}, 23, true),
         std::tuple(StdpNnSymmSynapse{{.lambda = 1e-3, .Wmax = 25, .tau_plus = 2}}, 0, true),
-        std::tuple(StdpNnRestrSynapse{{.mu_plus = 0, .Wmax = 25, .tau_plus = 1}}, 0, false)));
+        std::tuple(StdpNnRestrSynapse{{.mu_plus = 0, .Wmax = 25, .tau_plus = 1}}, 0, false),
+        std::tuple(StdpNnPreCenteredSynapse{{.lambda = 1e-3, .Wmax = 25, .tau_plus = 2}, 1.5}, 0, false)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
 double weight_after(const SynapseModel& parameters, double weight, SourceTrace trace,
@@ -254,7 +264,7 @@ TEST(Stdp, ABatchFindsRowsThatLieGigabytesApart) {
   std::vector<RowSpike> rows;
   rows.reserve(firsts.size());
   for (const Slot first : firsts) rows.push_back({{first, 1}});
-  const Arrival arrival;
+  const Arrival arrival{};
   const auto batch = std::make_unique<StdpBatch>();
   std::vector<Slot> found;
   WaitingRows waiting;

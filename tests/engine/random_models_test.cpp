@@ -36,7 +36,7 @@ constexpr const char* pair_stdp = R"(
   params = { lambda = 0.1, mu_minus = 0.0, Wmax = -30.0 }
 )";
 
-/// Under the same names.
+/// Under the same names, and one more.
 constexpr const char* declared_rules = R"(
   [[synapse_type]]
   name = "learning"
@@ -50,6 +50,10 @@ constexpr const char* declared_rules = R"(
   name = "bounded"
   model = "stdp_nn_restr_synapse"
   params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
+  [[synapse_type]]
+  name = "bounded_symmetric"
+  model = "stdp_nn_symm_synapse"
+  params = { lambda = 0.1, mu_minus = 0.0, Wmax = 30.0, tau_plus = 2.0 }
   [[synapse_type]]
   name = "bounded_below"
   model = "vogels_sprekeler_synapse"
@@ -266,9 +270,12 @@ class Generator {
     const Group& to = groups_[target];
     if (to.parrot() && groups_[source].parrot() && target <= source)
       return "";  // a loop would never stop growing
-    const std::string type = only_static_ ? one_of({"static_synapse", "copy"})
-                                          : one_of({"static_synapse", "copy", "depressing", "twin", "tiring",
-                                                    "learning", "primed", "bounded", "bounded_below"});
+    const bool is_symmetric = has_declared_rules_ && between(0, 9) == 0;
+    const std::string type = is_symmetric ? "bounded_symmetric"
+                             : only_static_
+                                 ? one_of({"static_synapse", "copy"})
+                                 : one_of({"static_synapse", "copy", "depressing", "twin", "tiring",
+                                           "learning", "primed", "bounded", "bounded_below"});
     const bool may_inhibit = type != "learning" && type != "primed" && !type.starts_with("bounded");
     const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
     const double unit = to.unit() * (may_inhibit               ? one_of({1.0, 1.0, -2.0, odd_factor})
