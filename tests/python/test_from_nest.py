@@ -318,6 +318,14 @@ def test_twins_are_told_apart_by_name_and_their_copies_are_refused(model, twin):
         spikemux.from_nest()
 
 
+@pytest.mark.parametrize("name", ["gap_junction_hpc", "eprop_synapse_lbl"])
+def test_a_copy_may_be_named_like_a_variant_that_nest_lacks(name):
+    neurons = nest.Create("iaf_psc_alpha", 2)
+    nest.CopyModel("tsodyks2_synapse", name)
+    nest.Connect(neurons[0], neurons[1], syn_spec=name)
+    assert [each["model"] for each in spikemux.from_nest().document["synapse_type"]] == ["tsodyks2_synapse"]
+
+
 def test_every_synapse_model_has_the_defaults_of_nest():
     for name, model in spikemux.program.known_models()["synapses"].items():
         assert model["parameters"] == {key: nest.GetDefaults(name)[key] for key in model["parameters"]}

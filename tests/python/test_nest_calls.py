@@ -85,6 +85,8 @@ def test_a_call_gives_nests_value_or_nests_error(call):
         ("nest.GetConnections().disconnect()", "disconnect"),
         ("nest.ResetKernel(); nest.set(resolution=0.0625, tics_per_ms=1024)", "tics_per_ms"),
         ("nest.NESTErrors.BadDelay", "BadDelay"),
+        ("a.set(clear=True)", "setting clear"),
+        ("nest.SetDefaults('iaf_psc_exp', {'clear': True})", "setting clear"),
     ],
 )
 def test_what_only_nest_takes_is_a_refusal_that_cannot_be_swallowed(call, named):
@@ -157,6 +159,7 @@ def test_the_names_and_signatures_are_those_of_nest():
     nest, own = pytest.importorskip("nest"), spikemux.nest
     nest.ResetKernel()
     assert all(map(names.is_nest_model, [*nest.node_models, *nest.synapse_models]))
+    assert nest.__version__.startswith("3.10") or set(nest.synapse_models) == names.SYNAPSE_MODELS
     known = {
         *own.__all__,
         *names.OTHER_NAMES,
@@ -183,6 +186,17 @@ def test_a_list_under_an_unknown_key_changes_no_default_of_a_device(model, key):
     with pytest.raises(KeyError, match=key):
         spikemux.nest.SetDefaults(model, {"start": 2.0, key: [5.0]})
     assert spikemux.nest.GetDefaults(model, "start") == 0
+
+
+@pytest.mark.parametrize("tau", [0.0, -1.0])
+def test_a_vogels_tau_that_only_nest_takes_is_a_refusal(tau):
+    call = f"nest.Connect(a, b, syn_spec={{'synapse_model': 'vogels_sprekeler_synapse', 'tau': {tau}}})"
+    with (
+        noting_refusals() as refusals,
+        pytest.raises(spikemux.InputError, match="tau must be above 0") as caught,
+    ):
+        result_of(f"{call}; nest.Simulate(1.0)", spikemux.nest)
+    assert refusals and not isinstance(caught.value, Mistake)
 
 
 def test_a_new_weight_is_not_judged_by_the_initial_one():

@@ -18,6 +18,8 @@ from .settings import MS_PER_TIC, Settings
 
 # A syn_spec of NEST takes these besides the values of its model.
 OTHER_SYNAPSE_KEYS = ("dendritic_delay", "axonal_delay", "pre_synaptic_element", "post_synaptic_element")
+# NEST's neurons take these too, but do not report them.
+OTHER_NEURON_KEYS = ("clear",)
 
 
 @dataclass(eq=False)
@@ -29,7 +31,8 @@ class NestModel:
 
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""
-        return {key: values[key] for key in values if self.rules.knows(key) or key in OTHER_SYNAPSE_KEYS}
+        others = OTHER_SYNAPSE_KEYS + (OTHER_NEURON_KEYS if self.rules.role == "neuron" else ())
+        return {key: values[key] for key in values if self.rules.knows(key) or key in others}
 
     def check_keys(self, values: Mapping[str, Any]) -> None:
         for key in values:

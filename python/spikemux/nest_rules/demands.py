@@ -5,7 +5,7 @@ These are not the program's checks. It sees only the values at a Simulate, and t
 
 import sys
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any
 
@@ -52,6 +52,7 @@ _MEMBRANE = [*_positive("C_m", "tau_m", "tau_syn_ex", "tau_syn_in"), *_not_negat
 _SAME_SIGN = Demand(
     ("weight", "Wmax"), "weight and Wmax must have the same sign", lambda a, b: (a >= 0) != (b >= 0)
 )
+_SAME_SIGN_BIT = replace(_SAME_SIGN, is_broken=lambda a, b: np.signbit(a) != np.signbit(b))  # -0 is negative.
 # By the beginning of a model's name. A model has those demands whose keys it has.
 _DEMANDS = {
     "": _positive("tau_minus", "tau_minus_triplet"),
@@ -84,11 +85,13 @@ _DEMANDS = {
     "tsodyks_": [Demand(("x", "y"), "x + y must be at most 1", lambda x, y: x + y > 1)],
     "stdp_pl": _positive("tau_plus"),
     "stdp_synapse.": [*_not_negative("Kplus"), _SAME_SIGN],
-    "stdp_nn": [*_not_negative("Kplus"), _SAME_SIGN],
+    "stdp_nn_pre_centered": [*_not_negative("Kplus"), _SAME_SIGN],
+    "stdp_nn_restr": [_SAME_SIGN],
+    "stdp_nn_symm": [_SAME_SIGN_BIT],
     "stdp_triplet": [*_not_negative("Kplus", "Kplus_triplet"), _SAME_SIGN],
     "vogels": [
         *_not_negative("Kplus"),
-        Demand(_SAME_SIGN.keys, _SAME_SIGN.text, lambda a, b: (a != 0) & _SAME_SIGN.is_broken(a, b)),
+        replace(_SAME_SIGN, is_broken=lambda a, b: (a != 0) & _SAME_SIGN_BIT.is_broken(a, b)),
     ],
 }
 

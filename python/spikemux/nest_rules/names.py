@@ -29,16 +29,22 @@ NODE_MODELS = _names("""
     tanh_rate_opn threshold_lin_rate_ipn threshold_lin_rate_opn voltmeter volume_transmitter
     weight_recorder
 """)
-SYNAPSE_MODELS = _names("""
-    bernoulli_synapse clopath_synapse cont_delay_synapse diffusion_connection
-    eprop_learning_signal_connection eprop_learning_signal_connection_bsshslm_2020 eprop_synapse
-    eprop_synapse_bsshslm_2020 gap_junction ht_synapse jonke_synapse quantal_stp_synapse
-    rate_connection_delayed rate_connection_instantaneous sic_connection static_synapse
-    static_synapse_hom_w stdp_dopamine_synapse stdp_facetshw_synapse_hom stdp_nn_pre_centered_synapse
-    stdp_nn_restr_synapse stdp_nn_symm_synapse stdp_pl_synapse_hom stdp_pl_synapse_hom_ax_delay
-    stdp_synapse stdp_synapse_hom stdp_triplet_synapse tsodyks2_synapse tsodyks_synapse
-    tsodyks_synapse_hom urbanczik_synapse vogels_sprekeler_synapse
+_WITH_BOTH_VARIANTS = _names("""
+    bernoulli_synapse clopath_synapse cont_delay_synapse ht_synapse jonke_synapse quantal_stp_synapse
+    static_synapse static_synapse_hom_w stdp_dopamine_synapse stdp_facetshw_synapse_hom
+    stdp_nn_pre_centered_synapse stdp_nn_restr_synapse stdp_nn_symm_synapse stdp_pl_synapse_hom
+    stdp_pl_synapse_hom_ax_delay stdp_synapse stdp_synapse_hom stdp_triplet_synapse tsodyks2_synapse
+    tsodyks_synapse tsodyks_synapse_hom urbanczik_synapse vogels_sprekeler_synapse
 """)
+_WITH_HPC_ONLY = _names("eprop_synapse eprop_synapse_bsshslm_2020")
+_WITHOUT_VARIANTS = _names("""
+    diffusion_connection eprop_learning_signal_connection eprop_learning_signal_connection_bsshslm_2020
+    gap_junction rate_connection_delayed rate_connection_instantaneous sic_connection
+""")
+SYNAPSE_MODELS = _WITHOUT_VARIANTS.union(
+    (name + suffix for name in _WITH_BOTH_VARIANTS for suffix in ("", "_hpc", "_lbl")),
+    (name + suffix for name in _WITH_HPC_ONLY for suffix in ("", "_hpc")),
+)
 RECORDING_BACKENDS = _names("ascii memory mpi screen sionlib")
 CONNECTION_RULES = _names("""
     all_to_all conngen fixed_indegree fixed_outdegree fixed_total_number one_to_one pairwise_bernoulli
@@ -71,4 +77,4 @@ OTHER_NAMES = _names("""
 
 
 def is_nest_model(name: str) -> bool:
-    return name in NODE_MODELS or name.removesuffix("_hpc").removesuffix("_lbl") in SYNAPSE_MODELS
+    return name in NODE_MODELS or name in SYNAPSE_MODELS

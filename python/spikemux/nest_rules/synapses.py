@@ -67,6 +67,7 @@ def synapse_rules() -> dict[str, SynapseRules]:
                 harmless,
                 _FIXED,
                 _REPORTED,
+                signed=("tau",),
             )
             rules[name + suffix] = SynapseRules(
                 model, tuple(parameters), _COMMON.get(name, ()), values, tuple(known[model]["state"])
