@@ -2,7 +2,7 @@
 
 **Found by** the model that wrote the fix of [1440](1440-a-reader-stops-a-run-in-its-budget.md), with a mock of NFS.
 
-**How it shows.** `$TMPDIR` lacks twice the checkpoint's size, so the command says so and reads in place, as 0.8.2 did. On NFS it fails once the run removes those files, as it also does if the run is faster than the copying.
+**How it shows.** `$TMPDIR` lacks twice the checkpoint's size, so the command says so and reads in place, as 0.8.2 did. On NFS it fails once the run removes those files, as it also does if the run is faster than the copying 20 times in a row.
 Elsewhere the removed files keep their room until it ends. A budget does not count that room, but a full disk or quota does.
 
 **No fix yet.** A refusal would bar the weights of the largest live runs, also where the disk has room to spare.

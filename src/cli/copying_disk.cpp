@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/descriptor.hpp"
+#include "base/reading.hpp"
 #include "launch/status/console.hpp"
 #include "simulator/model/temporary_folder.hpp"
 
@@ -31,22 +32,26 @@ std::uint64_t room_in(Disk& disk, const Path& folder) {
   return free / 2;
 }
 
+struct NoRoom : Fault {
+  using Fault::Fault;
+};
+
 /// A file without a name, which goes with this process however that ends.
 class Store {
  public:
   explicit Store(Disk& disk) {
     std::string name = sim::temporary_folder() / "spikemux-XXXXXX";
     descriptor_ = Descriptor(mkstemp(name.data()));
-    if (!descriptor_) throw DiskError(std::strerror(errno));
+    if (!descriptor_) throw NoRoom(std::strerror(errno));
     file_ = disk.open(name);
     disk.remove(name);
-    if (!file_) throw DiskError(std::strerror(ENOENT));
+    if (!file_) throw NoRoom(std::strerror(ENOENT));
   }
 
   void append(ByteView bytes) {
     while (!bytes.empty()) {
       const ssize_t written = ::write(descriptor_.get(), bytes.data(), bytes.size());
-      if (written < 0) throw DiskError(std::strerror(errno));
+      if (written < 0) throw NoRoom(std::strerror(errno));
       bytes = bytes.subspan(static_cast<std::size_t>(written));
     }
   }
@@ -61,7 +66,7 @@ class Store {
 /// A run's file, or its copy.
 class Content {
  public:
-  explicit Content(std::unique_ptr<File> file) : original_(std::move(file)) {}
+  Content(Path path, std::unique_ptr<File> file) : path_(std::move(path)), original_(std::move(file)) {}
 
   std::uint64_t size() const { return original_ ? original_->size() : size_; }
 
@@ -71,7 +76,7 @@ class Content {
     return store_->file().read(start_ + offset, into.first(std::min<std::uint64_t>(into.size(), left)));
   }
 
-  /// A file that cannot be read whole stays as it is, so that its reader can turn to the run's other copy.
+  /// A broken file stays as it is, so that its reader can turn to the run's other copy.
   void move_to(const std::shared_ptr<Store>& store) {
     start_ = store->file().size();
     Bytes piece(piece_bytes);
@@ -79,6 +84,7 @@ class Content {
       try {
         count = original_->read(size_, piece);
       } catch (const DiskError&) {
+        if (!is_there(path_)) throw;
         return;
       }
       store->append(ByteView(piece).first(count));
@@ -88,6 +94,7 @@ class Content {
   }
 
  private:
+  Path path_;
   std::unique_ptr<File> original_;
   std::shared_ptr<Store> store_;
   std::uint64_t start_ = 0;
@@ -122,9 +129,9 @@ class SystemCopyingDisk final : public CopyingDisk {
     }
     const auto store = std::make_shared<Store>(*disk_);
     if (bytes > room_in(*disk_, sim::temporary_folder()))
-      throw DiskError(fmt::format("its {} bytes would take more than half of the free room", bytes));
+      throw NoRoom(fmt::format("its {} bytes would take more than half of the free room", bytes));
     for (const std::shared_ptr<Content>& content : open) content->move_to(store);
-  } catch (const DiskError& error) {
+  } catch (const NoRoom& error) {
     launch::say(
         fmt::format("cannot copy the checkpoint to {}: {}; reading it in place, which keeps its room from a "
                     "live run, and "
@@ -135,7 +142,7 @@ class SystemCopyingDisk final : public CopyingDisk {
   std::unique_ptr<File> open(const Path& path) override {
     std::unique_ptr<File> file = disk_->open(path);
     if (!file) return file;
-    auto content = std::make_shared<Content>(std::move(file));
+    auto content = std::make_shared<Content>(path, std::move(file));
     const std::lock_guard lock(mutex_);
     // The last ones are mostly closed again, so this keeps the list to about the open files.
     while (!opened_.empty() && opened_.back().expired()) opened_.pop_back();

@@ -9,7 +9,8 @@ namespace spikemux::cli {
 class CopyingDisk : public Disk {
  public:
   /// Moves the open files' reads to files without a name in $TMPDIR, and closes the originals. If that folder
-  /// lacks the room, it says so, and they stay open. No other thread may be reading.
+  /// lacks the room, it says so, and they stay open. Throws DiskError if one is taken away meanwhile. No
+  /// other thread may be reading.
   virtual void copy_open_files() = 0;
 };
 

@@ -19,6 +19,7 @@
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/branches/section_names.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -42,6 +43,20 @@ bool differ_only_in_names(const Path& a, const Path& b) {
   const std::optional<launch::Manifest> of_a = launch::readable_manifest(a);
   const std::optional<launch::Manifest> of_b = launch::readable_manifest(b);
   return of_a && of_b && of_a->model == of_b->model && names_in(a) != names_in(b);
+}
+
+/// On NFS a live run can take a checkpoint away before it is copied. `open` then begins with the newer one.
+void open_before_removal(const Path& folder, const std::function<void()>& open) {
+  constexpr int most_tries = 20;
+  const auto disk = make_system_disk();
+  for (int tries = 1;; ++tries) {
+    const Step saved = last_saved_step(*disk, folder);
+    try {
+      return open();
+    } catch (const DiskError&) {
+      if (tries == most_tries || last_saved_step(*disk, folder) == saved) throw;
+    }
+  }
 }
 
 void export_chosen_weights(const Arguments& arguments, const sim::Model& model, SynapseType type,
@@ -136,7 +151,8 @@ int weights(const Arguments& arguments) {
   const sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
   std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.
   export_chosen_weights(arguments, model, type, [&]() -> sim::WeightReader& {
-    return reader ? *reader : reader.emplace(model, *disk, folder, choice, options);
+    if (!reader) open_before_removal(folder, [&] { reader.emplace(model, *disk, folder, choice, options); });
+    return reader.value();
   });
   const Step step = are_scripts ? reached : reader.value().step();
   if (are_scripts ? step < sim::FoundLog(launch::model_folder(folder)).end.last_step

@@ -82,6 +82,26 @@ def test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint(lab, 
     demand((reader.returncode, rows) == (0, 400_000))
 
 
+@needs_gates
+def test_a_reader_on_nfs_starts_again_whichever_read_loses_its_checkpoint(lab, monkeypatch):
+    start_learning(lab)
+    gates, table = Gates(lab, monkeypatch), lab.path / "table.csv"
+    (lab.path / "removed").symlink_to(str(errno.ESTALE))
+    monkeypatch.setenv("LD_PRELOAD", f"{MOCKS / 'libgates.so'} {MOCKS / 'libbad_disk.so'}")
+    monkeypatch.setenv("MOCK_BAD_DISK", str(lab.path))
+    for passes in range(100):
+        table.unlink(missing_ok=True)
+        with gates.closed("pread", "part0.state", passes):
+            reader = lab.start("weights", "run", "--synapse-type", "learning", "--output", table)
+            until(lambda reader=reader: gates.held("pread") or reader.process.poll() is not None)
+            if not (part := gates.held("pread")):
+                break
+            until(lambda part=part: not part.exists(), "the run to remove what is read")
+        assert reader.end() == 0, reader.log
+        assert table.read_text().count("\n") == 1 + 400_000
+    assert 2 < passes < 99
+
+
 def test_weights_are_read_in_place_without_a_folder_for_the_copy(lab, monkeypatch):
     start_learning(lab).stop()
     words = ("weights", "run", "--synapse-type", "learning")
