@@ -338,3 +338,18 @@ def test_a_run_on_etcd(lab):
     saved = [runs[1].when_saved_again() for _ in range(2)][-1]["last_saved_step"]
     cluster.stop(runs[1:])
     cluster.finish(at_least=saved)
+
+
+def test_a_branch_from_old_disks_asks_which_step_is_meant(lab):
+    cluster = Cluster(lab, 2)
+    cluster.run_until(50)
+    shutil.copytree(lab.path / "run", lab.path / "backup")
+    cluster.resume_until(90)
+    words = ("branch", "backup", "--hosts", "localhost", "--duration", 100, "--out")
+    log = lab.call(*words, "asked", expect=2).stderr
+    assert "saved up to step 900" in log and "--from-step 500" in log
+    lab.call(*words, "asked", "--from-step", 500)
+    for record in records_in(lab.path):
+        shutil.rmtree(record)
+    assert "may have been saved further" in lab.call(*words, "told").stderr
+    assert lab.report("asked")["first_step"] == lab.report("told")["first_step"] == 500

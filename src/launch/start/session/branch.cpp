@@ -18,6 +18,7 @@
 #include "launch/status/report_file.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
+#include "launch/witness/open_witness.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/branches/copy_mark.hpp"
@@ -29,6 +30,7 @@
 #include "simulator/model/document/document.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
+#include "spikemux/witnessed_step.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -141,6 +143,17 @@ bool is_origin(const Request& request, const std::optional<Manifest>& there, con
   }
 }
 
+/// 0 if the origin has no witness. A copy of a run can be branched where its witness is out of reach.
+Step step_by_witness_of(const Path& folder) {
+  const std::optional<WitnessName> witness = stored_steps(*make_system_disk(), folder).witness;
+  try {
+    return witness ? witnessed_step(*witness, open_witness) : 0;
+  } catch (const WitnessAway& away) {
+    say(fmt::format("{} may have been saved further on other disks: {}", folder.string(), away.what()));
+    return 0;
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank members,
@@ -193,13 +206,19 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   if (members == 1) open_checkpoint(*disk, folder_);
   origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
-  const Step later = std::exchange(origin_->doubtful_step, 0);
-  if (later == 0) return;
-  const std::string question = fmt::format(
-      "the run in {0} crashed while it saved step {2} on several disks, so its last saved step is {1} or "
-      "{2}; "
-      "give --from-step {1} or --from-step {2}, or first resume and stop it",
-      folder_.string(), origin_->step, later);
+  const Step doubtful = std::exchange(origin_->doubtful_step, 0);
+  const Step later = std::max(doubtful, request.accepts_lost_steps ? 0 : step_by_witness_of(folder_));
+  if (later <= origin_->step) return;
+  const std::string question =
+      later == doubtful
+          ? fmt::format(
+                "the run in {0} crashed while it saved step {2} on several disks, so its last saved step "
+                "is {1} or {2}; give --from-step {1} or --from-step {2}, or first resume and stop it",
+                folder_.string(), origin_->step, later)
+          : fmt::format(
+                "step {1} may not be the origin's last: its witness says that it was saved up to step {2}, "
+                "on other disks than {0}; branch from those, or give --from-step {1}",
+                folder_.string(), origin_->step, later);
   if (members == 1) throw InputError(question);
   reservation = {question, later - 1};
 }
