@@ -1,6 +1,7 @@
 #include "checkpoint/witness/roll_of_disks.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -103,22 +104,23 @@ std::optional<Rank> place_of_site(const Context& context, const Mark& newest) {
   return {};
 }
 
-/// Collective. Whether only a copy is left of some part of the newest checkpoint.
+/// Collective. Whether only a copy is left of some part.
 bool lacks_an_owner(const Context& context) {
-  std::vector<CheckpointId> ids = context.leads() ? checkpoints_of(context) : std::vector<CheckpointId>();
-  ids.resize(std::min<std::size_t>(ids.size(), 1));
-  ids = concatenate_all(context.communicator, ids);
-  if (ids.empty()) return false;
-  sort_newest_first(ids);
-  std::vector<std::uint64_t> states(ids.front().parts);  // 1 for a copy, and 2 for the part itself
-  if (context.leads()) {
-    for (const auto& name :
-         parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(ids.front())))) {
-      if (name.part < states.size())
-        states[name.part] = std::max<std::uint64_t>(states[name.part], name.copy ? 1 : 2);
-    }
+  struct Held {
+    Epoch epoch = 0;
+    std::uint64_t step = 0;
+    Rank part = 0;
+    std::uint32_t is_copy = 0;
+  };
+  std::vector<Held> files;
+  for (const CheckpointId& id : context.leads() ? checkpoints_of(context) : std::vector<CheckpointId>()) {
+    for (const auto& name : parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(id))))
+      files.push_back({id.epoch, id.step, name.part, name.copy ? 1U : 0U});
   }
-  return std::ranges::count(all_reduce(context.communicator, Channel::main, states, Reduction::max), 1U) > 0;
+  std::map<std::tuple<Epoch, std::uint64_t, Rank>, bool> is_owned;
+  for (const Held& file : concatenate_all(context.communicator, files))
+    is_owned[{file.epoch, file.step, file.part}] |= file.is_copy == 0;
+  return std::ranges::any_of(is_owned, [](const auto& part) { return !part.second; });
 }
 
 }  // namespace

@@ -207,7 +207,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
   const Step doubtful = std::exchange(origin_->doubtful_step, 0);
-  const Step later = std::max(doubtful, request.accepts_lost_steps ? 0 : step_by_witness_of(folder_));
+  const Step later = std::max(doubtful, request.consent.lost_steps ? 0 : step_by_witness_of(folder_));
   if (later <= origin_->step) return;
   const std::string question =
       later == doubtful
