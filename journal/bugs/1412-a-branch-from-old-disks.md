@@ -6,6 +6,6 @@
 
 **Cause.** Only `run()` asked a witness, and a branch has a record of its own.
 
-**Fix.** `branch` reads the origin's record, and asks for `--from-step` if that names a later step. If the witness is out of reach, as for results on a laptop, it says so and goes on. A branch takes nothing from its origin.
+**Fix.** `branch` reads the origin's record, and needs `--accept-lost-steps` or `--from-step` if that names a later step. If the witness is out of reach, as for results on a laptop, it says so and goes on. A branch takes nothing from its origin.
 
-**Test.** `test_a_branch_from_old_disks_asks_which_step_is_meant` in `tests/cli/test_witness.py`.
+**Test.** `test_a_branch_from_old_disks_needs_the_users_word` in `tests/cli/test_witness.py`.

@@ -12,6 +12,7 @@ from sweep import arm
 from test_identity import ends
 from test_rivals import EVICT, REFUSAL, evict
 from trees import snapshot
+from witnesses import lose_records
 
 
 def evict_two_of_five(lab):
@@ -47,6 +48,8 @@ def are_refused(runs, words=REFUSAL):
 def test_evicted_machines_do_not_branch_from_their_old_step(lab):
     cluster = evict_two_of_five(lab)
     two = cluster.only([0, 1])
+    assert are_refused(branch(two, "--duration", 20), "its witness says")
+    lose_records(lab.path)
     refused = branch(two, "--duration", 20)
     assert are_refused(refused) and f"127.0.0.1:{cluster.ports[4]}" in refused[0].log
     assert are_refused(branch(two, "--duration", 20, "--resume", "--from-step", 30))
@@ -179,6 +182,7 @@ def test_it_is_resumed_in_a_shared_folder_from_the_last_step(lab, order):
 @needs_gates
 def test_a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch(lab):
     pair = evict_two_of_five(lab).only([0, 1])
+    lose_records(lab.path)  # or the witness would tell
     branches = branches_of(pair)
     # So that the first disk has all the state.
     shutil.copytree(lab.path / "disk1/checkpoints", lab.path / "run/checkpoints", dirs_exist_ok=True)

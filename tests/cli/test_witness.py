@@ -19,6 +19,7 @@ from witnesses import (
     OWN,
     UnsharedCluster,
     expect_kept_steps,
+    lose_records,
     records_in,
     refusal,
     resume_all,
@@ -340,16 +341,15 @@ def test_a_run_on_etcd(lab):
     cluster.finish(at_least=saved)
 
 
-def test_a_branch_from_old_disks_asks_which_step_is_meant(lab):
+def test_a_branch_from_old_disks_needs_the_users_word(lab):
     cluster = Cluster(lab, 2)
     cluster.run_until(50)
     shutil.copytree(lab.path / "run", lab.path / "backup")
     cluster.resume_until(90)
     words = ("branch", "backup", "--hosts", "localhost", "--duration", 100, "--out")
     log = lab.call(*words, "asked", expect=2).stderr
-    assert "saved up to step 900" in log and "--from-step 500" in log
-    lab.call(*words, "asked", "--from-step", 500)
-    for record in records_in(lab.path):
-        shutil.rmtree(record)
+    assert "saved up to step 900" in log and LOST_STEPS in log
+    lab.call(*words, "asked", LOST_STEPS)
+    lose_records(lab.path)
     assert "may have been saved further" in lab.call(*words, "told").stderr
     assert lab.report("asked")["first_step"] == lab.report("told")["first_step"] == 500

@@ -19,10 +19,14 @@ def records_in(folder):
     return [*folder.glob("spikemux-witness-*")]
 
 
+def lose_records(folder):
+    for record in records_in(folder):
+        shutil.rmtree(record)
+
+
 def copy_records(source, target):
     """In place of those that are there."""
-    for record in records_in(target):
-        shutil.rmtree(record)
+    lose_records(target)
     for record in records_in(source):
         shutil.copytree(record, target / record.name)
 

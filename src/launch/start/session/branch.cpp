@@ -217,7 +217,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
                 folder_.string(), origin_->step, later)
           : fmt::format(
                 "step {1} may not be the origin's last: its witness says that it was saved up to step {2}, "
-                "on other disks than {0}; branch from those, or give --from-step {1}",
+                "on other disks than {0}; branch from those, or add --accept-lost-steps to begin at step {1}",
                 folder_.string(), origin_->step, later);
   if (members == 1) throw InputError(question);
   reservation = {question, later - 1};
