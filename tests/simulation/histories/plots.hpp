@@ -12,6 +12,9 @@ void break_off_moves(Timeline& timeline, Site& site);
 /// One job sleeps in a save, and the next before it removes that. The first wakes, and a third finds it
 /// whole.
 void finish_an_interrupted_save(Timeline& timeline, Site& site);
+/// One job stores a step anew on more disks, and sleeps before it removes the old files. The next goes back
+/// to those.
+void remove_a_former_layout(Timeline& timeline, Site& site);
 /// Jobs follow each other on the same disks. Each falls asleep in a call, and wakes beside a later one.
 void wake_on_the_same_disks(Timeline& timeline, Site& site);
 /// A start needs the user's word exactly if it lacks a disk.

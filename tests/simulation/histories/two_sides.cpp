@@ -26,6 +26,35 @@ void await_save(Site& site, const Job& job) {
   site.await("a save", [&] { return job.leader().has_saved_since_start || job.has_ended(); });
 }
 
+struct Moment {
+  Stage stage;
+  unsigned times;
+  bool is_after_a_save = false;
+};
+
+/// New computers mount these disks, and all fall asleep at that moment.
+Job run_until(Site& site, const Boxes& disks, const Plan& layout, Moment moment) {
+  Job job{&site.with_new_secret(layout), disks, {.witness = addresses[0]}};
+  for (Box*& box : job.boxes) box = &site.add_box(box->volume);
+  site.on_stage = [&](Process& process, Stage stage) {
+    if (stage != moment.stage || !process.is_of(job.plan->machines) || moment.times == 0) return;
+    if ((process.has_saved_since_start || !moment.is_after_a_save) && --moment.times == 0) pause(site, job);
+  };
+  site.launch(job);
+  site.await("a call", [&] { return moment.times == 0 || job.has_ended(); });
+  site.on_stage = [](Process& /*process*/, Stage /*stage*/) {};
+  ++site.faults;
+  return job;
+}
+
+/// A successor reports its first step and dies, before a save could mend what the sleepers then do.
+void wake_after_a_start(Timeline& timeline, Site& site, const Boxes& disks, const Plan& layout) {
+  for (Box* box : run_until(site, disks, layout, {Stage::saved, 1}).boxes) site.kill(*box);
+  site.wake_all();
+  timeline.sleep(1s);
+  site.finish_on_the_holders_disks();
+}
+
 }  // namespace
 
 void part_two_scripts(Timeline& timeline, Site& site) {
@@ -83,31 +112,24 @@ void break_off_moves(Timeline& timeline, Site& site) {
 
 void finish_an_interrupted_save(Timeline& timeline, Site& site) {
   Chance& chance = timeline.chance();
-  Job job{.boxes = add_boxes(site, chance.between(1, 3)), .command = {.witness = addresses[0]}};
-  const Plan& layout = site.draw_plan(job.boxes);
-  const auto run_until = [&](Stage wanted, std::uint64_t times, bool after_a_save) {
-    job.plan = &site.with_new_secret(layout);
-    site.on_stage = [&](Process& process, Stage stage) {
-      const bool counts =
-          process.is_of(job.plan->machines) && (process.has_saved_since_start || !after_a_save);
-      if (counts && stage == wanted && times > 0 && --times == 0) pause(site, job);
-    };
-    site.launch(job);
-    site.await("a call", [&] { return times == 0 || job.has_ended(); });
-    site.on_stage = [](Process& /*process*/, Stage /*stage*/) {};
-    Job asleep = job;
-    for (Box*& box : job.boxes) box = &site.add_box(box->volume);
-    ++site.faults;
-    return asleep;
-  };
-  const Job saver = run_until(Stage::rename, chance.between(1, 2 * job.boxes.size()), true);
-  run_until(Stage::removal, chance.between(1, 3), false);
+  const Boxes disks = add_boxes(site, chance.between(1, 3));
+  const Plan& layout = site.draw_plan(disks);
+  const Job saver =
+      run_until(site, disks, layout, {Stage::rename, chance.between(1, 2 * disks.size()), true});
+  run_until(site, disks, layout, {Stage::removal, chance.between(1, 3)});
   site.wake(saver.plan->machines);
   timeline.sleep(1s);
-  for (Box* box : run_until(Stage::saved, 1, false).boxes) site.kill(*box);
-  site.wake_all();
-  timeline.sleep(1s);
-  site.finish_on_the_holders_disks();
+  wake_after_a_start(timeline, site, disks, layout);
+}
+
+void remove_a_former_layout(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  const Boxes all = add_boxes(site, chance.between(3, 6));
+  const Boxes few(all.begin(), all.begin() + chance.between(1, 2));
+  const Plan& layout = site.draw_plan(few);
+  for (Box* box : run_until(site, few, layout, {Stage::saved, chance.between(1, 6)}).boxes) site.kill(*box);
+  run_until(site, all, site.draw_plan(all), {Stage::removal, chance.between(1, 2 * all.size())});
+  wake_after_a_start(timeline, site, few, layout);
 }
 
 void wake_on_the_same_disks(Timeline& timeline, Site& site) {
