@@ -72,6 +72,30 @@ Now a record moves under a **new random key**. Nobody can find it until the old 
 
 ### Sleepers
 
-The swap stops no writes. A recovery that sleeps after its claim can still remove an unsaved checkpoint that a later one has taken ([bug 1380](bugs)). So after a recovery that has not finished, the next one leaves such checkpoints out, and removes them itself.
+The swap stops no writes. A recovery that sleeps after its claim can still remove an unsaved checkpoint that a later one has taken ([bug 1380](bugs/1380-sleeper-removes-an-adopted-save.md)). So after a recovery that has not finished, the next one leaves such checkpoints out, and removes them itself.
 That is safe only if they are known not to have been reported, by the witness or by the mark of the only disk. Writing them anew would be safe everywhere, but needs the room of a whole checkpoint.
-On several disks without a witness the gap stays, for a sleeper that shares its disk with its successor.
+
+A recovery that has stored a step anew can also wake and remove the former layout ([bug 1383](bugs/1383-sleeper-removes-a-former-layout.md)). So a checkpoint is stored anew, and whole, if a later one of its step was named but cannot be used.
+
+Three gaps stay, each for a sleeper that shares a disk with its successor. The first mend does not work on several disks without a witness, nor if the unsaved checkpoint is all that the successor has.
+And the second removes the unusable checkpoint to make room, so the step is lost if the sleeper wakes in the middle of the rewriting.
+
+### What the simulation shows
+
+[The histories](../tests/simulation/README.md#histories) run the real `run()`, and their judge never asks the witness. In 20,000 of them no reported step was lost, and no two sides both saved.
+One ended with a refusal that is not the witness's: a start copies the longest log of a script's changes before its claim, so a loser had lengthened the log of one of the holder's disks.
+
+| Planted bug | Histories that catch it, of 1,000 |
+| --- | ---: |
+| A loser takes the record back at its next save | 213 |
+| The mark comes before the swap | 161 |
+| The step is not checked | 128 |
+| Without a witness, half of the disks are enough | 125 |
+| A failed move counts (1382) | 63 |
+| A clean-up takes a later epoch's files | 44 |
+| A superseded checkpoint is taken in place (1383) | 44 |
+| The history is not checked | 21 |
+| An unsaved checkpoint is taken after an unfinished recovery (1380) | 13 |
+
+Free draws alone missed the unchecked history, and met 1380 once in 8,000. So half of the seeds follow plots that hold processes at chosen calls.
+With stand-ins for the ranks, the launchers' agreement lost no step in 10,000 successions. Of the 2,015 that the witness refused, 2,014 lost steps when they were played without it.

@@ -16,10 +16,10 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 42 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 2 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 20 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 208 |
 | [Reading results](#reading-results) | 0 | 41 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 84 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 88 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 69 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -432,6 +432,24 @@ Older files say *host* both for a machine and for an application of the library.
 
 - [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
 - [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
+- [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
+- [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
+- [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
+- [1404](1404-the-watch-outlasts-a-short-timeout.md) a short `--progress-timeout` kept a crashed run from other machines
+- [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
+- [1406](1406-a-script-evicts-without-a-witness.md) a script evicts without a witness, and `resume` refuses its run
+- [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
+- [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
+- [1409](1409-a-copy-displaces-a-waiting-run.md) a copy takes over a run whose first machine is paused
+- [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
+- [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
+- [1420](1420-a-column-of-signs-is-ignored.md) a column of signs was ignored
+- [1421](1421-units-before-a-second-header.md) a second header dropped the units above it
+- [1422](1422-a-branch-by-name-ignores-a-stream.md) a branch that draws by name ignored a stream
+- [1423](1423-an-ancestors-copy-undoes-a-set.md) an ancestor's copy undid a --set
+- [1424](1424-an-unedited-copy-cannot-be-branched.md) an unedited copy could not be branched
+- [1425](1425-another-seed-keeps-listed-draws.md) another seed kept a script's listed draws
+- [1426](1426-the-first-file-brings-a-stimulus-back.md) the first file brought a removed stimulus back
 
 ## PyNEST scripts
 
@@ -784,6 +802,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [1252](1252-a-refused-duration-stays-on-a-new-disk.md) a refused duration stayed on a new disk with a gathered folder
 - [1256](1256-run-resume-ignores-a-gathered-folder-without-run-json.md) `run --resume` ignored a gathered folder whose `run.json` was damaged
 - [1292](1292-a-shared-new-disk-meets-bug-1255.md) a trial on a shared new disk ends the machines that wait
+- [1380](1380-sleeper-removes-an-adopted-save.md) a woken recovery removes a save that its successor has reported
+- [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
+- [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
+- [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
 
 ## Slurm and MPI
 

@@ -44,12 +44,17 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   const Step saved = mark.saved;
   const Step record_end = record.whole_through();
   CheckpointChoice choice;
+  const std::vector<CheckpointId> all = list_checkpoints(context, folders);
   const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
     choice.id = id;
     choice.parts = std::move(parts);
     choice.replay = std::move(replay);
+    choice.is_superseded = std::ranges::any_of(all, [&](const CheckpointId& other) {
+      return other.step == id.step && other.epoch > id.epoch && other.epoch <= mark.epoch;
+    });
+    if (choice.is_superseded) choice.parts.in_place = choice.replay.has_safe_anchor = false;
   };
-  for (const CheckpointId& id : list_checkpoints(context, folders)) {
+  for (const CheckpointId& id : all) {
     // An interrupted rewriting may lack copies that the checkpoint which it came from has.
     if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
     if (id.step < context.origin_step()) continue;

@@ -22,6 +22,7 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
   // would make four. So too with two bases.
   if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
+  if (choice.is_superseded) return;  // If it vanishes meanwhile, the other one of its step is needed.
   // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
   if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
@@ -61,7 +62,9 @@ std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) co
 void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
   std::vector<CheckpointId> unsaved = choice.condemned;
   for (const auto& [id, missing] : choice.incomplete) {
-    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
+    const bool has_source =
+        id.step == choice.step() || std::ranges::count(choice.condemned, id.step, &CheckpointId::step) > 0;
+    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && has_source)
       unsaved.push_back(id);
   }
   const std::vector<CheckpointId> all = may_be_brief_ ? list_checkpoints(context_, folders_) : unsaved;

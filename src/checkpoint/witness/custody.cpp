@@ -24,9 +24,9 @@ void Custody::inquire(const Inquiry& inquiry) {
           ? "; if the run's witness is lost for good, give another as --witness, with --new-witness"
           : "");
   const std::string given = normal_address(options_.witness.address);
-  if (key_ == 0) key_ = options_.witness.key;
-  if (key_ == 0) key_ = options_.id != 0 ? options_.id : new_key();
-  WitnessName name = inquiry.stored.value_or(WitnessName{"", key_});
+  if (first_key_ == 0) first_key_ = options_.witness.key;
+  if (first_key_ == 0) first_key_ = options_.id != 0 ? options_.id : new_key();
+  WitnessName name = inquiry.stored.value_or(WitnessName{"", first_key_});
   for (found_ = search(name, given, inquiry, patience); found_.seen.record && !found_.seen.speaks();) {
     name = found_.seen.record->moved_to.value();
     found_ = search(name, given, inquiry, patience);

@@ -61,6 +61,7 @@ class Custody {
   const RunOptions& options_;
   RunObserver& observer_;
   std::map<std::pair<std::string, std::uint64_t>, WitnessLine> lines_;
+  std::uint64_t first_key_ = 0;  // No search begins with that of a move, which may have failed.
   std::uint64_t key_ = 0;
   Source found_;
   Source target_;  // The same, unless the record is to be made or to move.

@@ -249,8 +249,8 @@ Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail) {
   Timeline timeline(seed, stacks, detail);
   Site site(timeline);
   constexpr std::array plots{
-      break_off_moves, part_two_scripts,           wake_on_the_same_disks, lack_disks_without_a_witness,
-      break_off_moves, finish_an_interrupted_save, remove_a_former_layout, lack_disks_without_a_witness};
+      break_off_moves,  part_two_scripts,           wake_on_the_same_disks, lack_disks_without_a_witness,
+      lose_a_move_back, finish_an_interrupted_save, remove_a_former_layout, lack_disks_without_a_witness};
   if (seed % 8 >= 4) return site.play([&] { plots[seed % 4 + seed % 16 / 8 * 4](timeline, site); });
   History history(timeline, site);
   return site.play([&] { history.plot(); });

@@ -9,6 +9,9 @@ namespace spikemux::simulation {
 void part_two_scripts(Timeline& timeline, Site& site);
 /// A run and its image take turns to move the witness, and often die between two of the swaps.
 void break_off_moves(Timeline& timeline, Site& site);
+/// Empty disks come with the address from which the witness has moved, and the run goes on while they move it
+/// back.
+void lose_a_move_back(Timeline& timeline, Site& site);
 /// One job sleeps in a save, and the next before it removes that. The first wakes, and a third finds it
 /// whole.
 void finish_an_interrupted_save(Timeline& timeline, Site& site);

@@ -110,6 +110,33 @@ void break_off_moves(Timeline& timeline, Site& site) {
   site.finish_on_the_holders_disks();
 }
 
+void lose_a_move_back(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  const auto launch = [&](const Boxes& boxes, const char* witness) {
+    Job job{&site.draw_plan(boxes), boxes, {.witness = witness}};
+    site.launch(job);
+    ++site.faults;
+    return job;
+  };
+  const Boxes boxes = add_boxes(site, chance.between(1, 3));
+  for (const char* witness : {addresses[0], addresses[1]}) {
+    const Job job = launch(boxes, witness);
+    site.await("a start", [&] { return job.leader().started_in != 0; });
+    site.end_everything();
+  }
+  bool is_asleep = false;
+  const Job mover = launch(add_boxes(site, chance.between(1, 3)), addresses[0]);
+  site.on_claim = [&](Process& process) {
+    if (process.is_of(mover.plan->machines) && !std::exchange(is_asleep, true)) pause(site, mover);
+  };
+  site.await("a claim", [&] { return is_asleep || mover.has_ended(); });
+  await_save(site, launch(boxes, ""));
+  site.wake_all();
+  await_save(site, mover);
+  site.on_claim = [](Process& /*process*/) {};
+  site.finish_on_the_holders_disks();
+}
+
 void finish_an_interrupted_save(Timeline& timeline, Site& site) {
   Chance& chance = timeline.chance();
   const Boxes disks = add_boxes(site, chance.between(1, 3));
