@@ -22,7 +22,6 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
   // would make four. So too with two bases.
   if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
-  if (choice.is_superseded) return;  // If it vanishes meanwhile, the other one of its step is needed.
   // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
   if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
