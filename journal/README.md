@@ -178,7 +178,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
 | [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
 | [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
-| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | [witness](witness.md) |
+| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | In part: [witness](witness.md) |
 | [witness](witness.md) | One record outside the machines says who runs a run and what is saved. | |
 | [witness-stores](witness-stores.md) | A shared folder or etcd keeps that record, and changes it by compare-and-swap. | |
 | [witness-in-the-program](witness-in-the-program.md) | The launchers, MPI jobs and scripts find a witness, and pass on the user's word. | |
