@@ -6,6 +6,6 @@
 
 **Cause.** Only a mark counts the disks, and without one the present disks were taken for all.
 
-**Fix.** The newest checkpoint then tells. If some part of it is there only as a copy, the disk that owns it is missing.
+**Fix.** The checkpoints then tell. If some part is there only as a copy, the disk that owns it is missing.
 
 **Test.** `Witnessed.WithoutOneNoLostMarkHidesAMissingDisk` in `tests/checkpoint/witness_test.cpp`.

@@ -336,7 +336,20 @@ TEST_F(Witnessed, OneThatHasMovedLeadsOldDisksToItsSuccessor) {
   fs::rename(home, scratch.path() / "renamed");
   fs::create_directory(home);
   witness.address = (scratch.path() / "renamed").string();
+  expect_refusal(1, HasSubstr("--accept-missing-disks"));  // It may be an old copy.
+  finish(2, 2, 120);
   EXPECT_EQ(finish(1, 1, 140).result.first_step, 120U);
+}
+
+TEST_F(Witnessed, AMoveClosesACopyInItsNewPlace) {
+  finish(2, 2, 40);
+  take_images(2, 10);
+  witness.address = (scratch.path() / "copy").string();
+  fs::copy(home, witness.address, fs::copy_options::recursive);
+  finish(2, 2, 100);
+  fs::remove_all(home);
+  use_folders_from(10);
+  expect_refusal(2, HasSubstr("gives up 60 steps"));
 }
 
 TEST_F(Witnessed, AMoveThatBrokeOffLeavesNoSecondWitness) {
@@ -453,6 +466,8 @@ TEST_F(Witnessed, WithoutOneAStartThatLacksAnyDiskNeedsTheUsersWord) {
 TEST_F(Witnessed, WithoutOneNoLostMarkHidesAMissingDisk) {
   witness.candidates.clear();
   finish(2, 2, 40);
+  fs::create_directory(folder() / "checkpoints" /
+                       "step0000000060-parts2-epoch1");  // as after a crash in a save
   const std::vector<Path> marks = files_in(scratch.path(), ".ended");
   for (const auto harm :
        {+[](const Path& mark) { spoil(mark); }, +[](const Path& mark) { fs::remove(mark); }}) {

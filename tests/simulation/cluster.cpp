@@ -422,7 +422,8 @@ void Cluster::judge_exit(const Process& process) {
   // Once files were lost, a read that fails makes the run ask its user, who then gives the word.
   const bool asks_for_word = process.failure.find("resume once the disk works again") != std::string::npos;
   const bool asks_about_a_true_loss =
-      asks_for_word && (!around_.checker.trusts_marks() || (has_lost_files_ && !process.command().accepts_lost_steps));
+      asks_for_word &&
+      (!around_.checker.trusts_marks() || (has_lost_files_ && !process.command().accepts_lost_steps));
   is_word_wanted_ |= asks_for_word;
   const bool is_excused = (process.failure.ends_with("a simulated failure") && has_seen_disk_error()) ||
                           follows_a_due_timeout(process) || is_stranded(process) || asks_about_a_true_loss;

@@ -33,6 +33,7 @@ void Custody::inquire(const Inquiry& inquiry) {
   }
   key_ = name.key;
 
+  is_displaced_ = record() != nullptr && !name.address.empty() && found_.line->name() != name;
   lost_.clear();
   if (record() == nullptr && !inquiry.accepts_new_witness)
     lost_ = found_.line != nullptr ? found_.line->name().address : name.address;
@@ -101,7 +102,13 @@ bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const 
   const NamedSave copied = own.saved = record()->saved;
   if (!take(target_, own, claims, judge)) return false;
   own.moved_to = name();
-  return take(found_, own, claims, [&](const NamedSave& saved) { return saved.order() == copied.order(); });
+  if (!take(found_, own, claims, [&](const NamedSave& saved) { return saved.order() == copied.order(); }))
+    return false;
+  // The user may have copied the old record to the new place, where old disks would find it.
+  Patience patience(communicator_, observer_);
+  WitnessLine& copy = line_to({target_.line->name().address, own.key});
+  for (Testimony seen; (seen = copy.read(patience)).speaks();) copy.claim(patience, seen.version, own);
+  return true;
 }
 
 /// A swap fails if a renewal or a late save has come between, so each attempt judges the record anew.

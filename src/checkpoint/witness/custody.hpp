@@ -27,6 +27,8 @@ class Custody {
   void inquire(const Inquiry& inquiry);
   /// Null if there is none.
   const WitnessRecord* record() const { return found_.seen.speaks() ? &*found_.seen.record : nullptr; }
+  /// Whether it was not found where the run had left it, and so may be an old copy.
+  bool is_displaced() const { return is_displaced_; }
   /// The address of a witness that should have a record, and has none. Otherwise empty.
   const std::string& lost() const { return lost_; }
   /// Whether the record is no longer as it was found.
@@ -65,6 +67,7 @@ class Custody {
   std::uint64_t key_ = 0;
   Source found_;
   Source target_;  // The same, unless the record is to be made or to move.
+  bool is_displaced_ = false;
   std::string lost_;
 };
 

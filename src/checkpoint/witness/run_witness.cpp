@@ -85,7 +85,7 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   refuse_rivals();
   const WitnessRecord record = custody_.record() != nullptr ? *custody_.record() : WitnessRecord();
   // One that is behind the disks has been put back itself.
-  const bool vouches = custody_.record() != nullptr &&
+  const bool vouches = custody_.record() != nullptr && !custody_.is_displaced() &&
                        record.saved.order() >= NamedSave{roll_.newest.epoch, roll_.newest.saved}.order();
   const std::vector<std::uint64_t> told =
       all_reduce(communicator_, Channel::main,
