@@ -54,7 +54,7 @@ struct Traffic {
         if (count == 0) continue;
         const auto id = static_cast<std::uint32_t>(block[nth].size());
         if (const Step step = now - random() % interval_steps; id == arrivals.size())
-          arrivals.push_back({0.011, step - std::min(draw_gap(shape.source_hz, random), step), step});
+          arrivals.push_back({{0.011}, step - std::min(draw_gap(shape.source_hz, random), step), step});
         block[nth].push_back({{slots, count, id}, arrivals[id].step});
         slots += count;
         left[nth] -= count;

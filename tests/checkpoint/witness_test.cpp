@@ -466,14 +466,15 @@ TEST_F(Witnessed, WithoutOneAStartThatLacksAnyDiskNeedsTheUsersWord) {
 TEST_F(Witnessed, WithoutOneNoLostMarkHidesAMissingDisk) {
   witness.candidates.clear();
   finish(2, 2, 40);
-  fs::create_directory(folder() / "checkpoints" /
-                       "step0000000060-parts2-epoch1");  // as after a crash in a save
+  const Path unfinished = folder() / "checkpoints/step0000000060-parts2-epoch1";  // as after a crash
+  fs::create_directory(unfinished);
   const std::vector<Path> marks = files_in(scratch.path(), ".ended");
   for (const auto harm :
        {+[](const Path& mark) { spoil(mark); }, +[](const Path& mark) { fs::remove(mark); }}) {
     for (const Path& mark : marks) harm(mark);
     expect_refusal(1, HasSubstr("some of the run's disks are missing"));
   }
+  fs::remove(unfinished);
   EXPECT_EQ(finish(2, 2, 60).result.first_step, 40U);
 }
 
