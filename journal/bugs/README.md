@@ -10,17 +10,17 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 80 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 114 |
-| [Disk space](#disk-space) | 3 | 18 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 115 |
+| [Disk space](#disk-space) | 3 | 20 |
 | [Earlier releases](#earlier-releases) | 0 | 53 |
 | [Edge files](#edge-files) | 0 | 42 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 20 |
+| [Not yet sorted](#not-yet-sorted) | 2 | 24 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 208 |
-| [Reading results](#reading-results) | 0 | 41 |
+| [Reading results](#reading-results) | 1 | 43 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 88 |
-| [Slurm and MPI](#slurm-and-mpi) | 2 | 69 |
+| [Slurm and MPI](#slurm-and-mpi) | 3 | 70 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
@@ -228,6 +228,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1260](1260-a-broken-inode-of-a-slice-on-one-disk.md) on one disk, a broken inode of a link's file stops every resume
 - [1263](1263-a-file-sent-home-lands-beside-its-substitute.md) a file that is sent home lands beside its substitute
 - [1298](1298-run-resume-ignores-gathered-folders.md) `run --resume` begins at step 0 beside gathered folders
+- [1442](1442-a-broken-inode-one-level-down.md) a broken inode one level down stopped each `resume`
 
 ## Disk space
 
@@ -252,6 +253,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [961](961-a-quota-stops-a-recovery-on-the-same-processes.md) a quota that is not told stops a recovery on the same processes
 - [1061](1061-a-quota-refuses-a-rename.md) a quota that refuses a rename stops the run
 - [1309](1309-filler-stops-the-users-other-run.md) a learning run's test of the room stops the user's other run
+- [1444](1444-the-plan-omits-a-frames-key.md) the planned budget was too small for one neuron's voltage
+- [1445](1445-no-room-for-a-small-process-copies.md) a small process got no room for its copy of a large one's part
 
 ## Earlier releases
 
@@ -430,6 +433,8 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Not yet sorted
 
+- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
+- [1425](1425-another-seed-keeps-listed-draws.md) **Open:** another seed kept a script's listed draws
 - [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
 - [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
 - [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
@@ -440,16 +445,20 @@ Older files say *host* both for a machine and for an application of the library.
 - [1406](1406-a-script-evicts-without-a-witness.md) a script evicts without a witness, and `resume` refuses its run
 - [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
 - [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
-- [1409](1409-a-copy-displaces-a-waiting-run.md) a copy takes over a run whose first machine is paused
 - [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
 - [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
+- [1412](1412-a-branch-from-old-disks.md) a branch from old disks began at their step in silence
 - [1420](1420-a-column-of-signs-is-ignored.md) a column of signs was ignored
 - [1421](1421-units-before-a-second-header.md) a second header dropped the units above it
 - [1422](1422-a-branch-by-name-ignores-a-stream.md) a branch that draws by name ignored a stream
 - [1423](1423-an-ancestors-copy-undoes-a-set.md) an ancestor's copy undid a --set
 - [1424](1424-an-unedited-copy-cannot-be-branched.md) an unedited copy could not be branched
-- [1425](1425-another-seed-keeps-listed-draws.md) another seed kept a script's listed draws
 - [1426](1426-the-first-file-brings-a-stimulus-back.md) the first file brought a removed stimulus back
+- [1460](1460-sign-of-zero-in-stdp-nn-symm.md) a weight of -0.0 was refused under a negative `Wmax`
+- [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
+- [1462](1462-false-claims-about-nest.md) three false claims about NEST
+- [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
+- [1501](1501-a-crash-in-a-save-hides-a-missing-disk.md) after a crash in a save, a damaged mark still hid a missing disk
 
 ## PyNEST scripts
 
@@ -665,6 +674,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Reading results
 
+- [1361](1361-a-reader-without-room-for-its-copy.md) **Open:** without room for its copy, `weights` depends on a live run's files
 - [38](38-compare-misses-samples.md) `compare` said "equal" although samples differed
 - [39](39-readers-believe-another-model.md) readers believed another model's files
 - [64](64-readers-trust-a-branchs-files.md) `traces` and `weights` trusted a damaged `saved-with.toml`
@@ -706,6 +716,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [1032](1032-answers-on-a-full-pipe.md) answers were lost on a full pipe that does not block
 - [1211](1211-a-fractional-batch-ends-the-record.md) a fractional `batch_size` ended the record after one batch
 - [1311](1311-weights-of-a-live-run-fail-on-nfs.md) on NFS, `weights` failed on a live run
+- [1440](1440-a-reader-stops-a-run-in-its-budget.md) `weights` stopped a live run in its planned budget
+- [1443](1443-a-cancelled-reader-leaves-a-checkpoint.md) a cancelled reader left a checkpoint behind for good
 
 ## Replaced machines and backups
 
@@ -811,6 +823,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 - [94](94-paused-in-mpi-init-or-finalize.md) **Open:** a rank that was paused in `MPI_Init` or `MPI_Finalize` held all others for good
 - [1230](1230-a-job-ends-before-its-watchers-look.md) **Open:** a job that loses its first node, and ends before a watcher looks, is not requeued
+- [1360](1360-two-nodes-share-what-lies-below-a-mount.md) **Open:** two nodes that share what lies below a mount point can mark it
 - [49](49-second-job-enters-a-running-folder.md) a second MPI job was let into the local folders of a running one
 - [51](51-wrapper-on-a-terminal.md) a wrapper under `srun --pty` split the job
 - [97](97-own-mpi-calls-deadlock.md) a host's blocking MPI call deadlocked in a burst
@@ -880,6 +893,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1297](1297-one-lost-mount-hides-a-job.md) one lost mount of two hid a whole job
 - [1308](1308-status-lists-a-containers-process-ids.md) `status` listed a container's process ids
 - [1313](1313-a-stop-under-intel-mpi-aborts-the-job.md) under Intel MPI, a stop by a signal aborted the job
+- [1441](1441-the-submitting-node-marks-its-mount-point.md) the node that had submitted a job marked the folder below its mount point
 
 ## Starting and failing machines
 
