@@ -6,6 +6,6 @@
 
 **Cause.** A header replaced all earlier ones, with their units and faults.
 
-**Fix.** It takes over the units of one that has no title of its own, and that one's fault is refused. Any other may be a sentence, and is still skipped.
+**Fix.** It takes over the units of one that has no title of its own, and that one's fault is refused. Any other may be a sentence, and is left to the rule of [bug 1481](1481-a-later-header-drops-units.md).
 
 **Test.** `ARepeatedHeaderKeepsTheUnitsAboveIt` in `tests/model/edge_grammar_test.cpp`.

@@ -85,8 +85,8 @@ TEST_F(EdgeGrammar, TakesWhatPeopleAndProgramsSave) {
            // Sentences that name the columns
            "From source to target with weight and delay\n# "
            "source,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
-           "# source to target, weight, delay (axonal "
-           "delay)\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source to target, weight, delay (in "
+           "ms)\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
            "# weight and delay by source and target\n# source,target,weight,delay\n1,12,-2.5,1.45\n"
            "# source target weight(pA) delay(ms)\n3,4,1e3,.3",
        }) {
@@ -398,6 +398,35 @@ TEST_F(EdgeGrammar, ChecksARowOfUnitsInACommentBelowTheHeader) {
         "# int,int,double precision,double precision", "# - - [float pA] [float ms]",
         "# - - [float32 pA] (float64 ms)", "# -,-,[float32 pA],double", "# id id float float", "#"})
     EXPECT_EQ(read(header + comment + "\n1,2,1,1"), "1>2 1 10;") << comment;
+}
+
+TEST_F(EdgeGrammar, SkipsNoUnitInALineThatNamesTheColumns) {
+  for (const char* line :
+       {"source,target,weight (@),delay,note", "# source,target,weight (@),delay,note",
+        "# columns: source,target,weight (@),delay", "# sources,targets,weights (@),delays",
+        "Source, target, weight in @ and delay", "# columns: source target weight_@ delay"}) {
+    const auto with = [&](const char* unit) {
+      std::string text = line;
+      return text.replace(text.find('@'), 1, unit) + "\n" + header + "1,2,1,1\n";
+    };
+    EXPECT_EQ(read(with("pA")), "1>2 1 10;") << line;
+    for (const char* unit : {"nA", "pS", "%", "ms", "nS"}) {
+      expect_refused({{with(unit), ""}, {header + "3,4,1,1\n" + with(unit), ""}});
+    }
+  }
+  expect_refused(
+      {{"source,target,weight (nA),delay\n" + header + "1,2,1,1", "1: this line names the columns"},
+       {"# by source and target; weights and delays are in s\n" + header + "1,2,1,1", "1: this line"},
+       {header + "1,2,1,1\n# now: source,target,weight (nS),delay\n3,4,1,1", "4: the header says"}});
+}
+
+TEST_F(EdgeGrammar, DropsNoSignOfAWeightOrDelay) {
+  for (const char* titles : {"weight,delay (m/s)", "weight,delay_m_s", "weight,delay (/ms)", "-weight,delay",
+                             "weight (-pA),delay", "weight*,delay"})
+    expect_refused({{fmt::format("source,target,{}\n1,2,1,1", titles), "1: the title"}});
+  for (const char* titles : {"weight/pA,delay-ms", "'weight','DELAY [MS]'", "weight\u00a0(pA),delay: ms"})
+    EXPECT_EQ(read(fmt::format("source,target,{}\n1,2,1,1", titles)), "1>2 1 10;") << titles;
+  expect_refused({{header + "# - - [%] [ms]\n1,2,1,1", "1: the comment in line 2"}});
 }
 
 TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatStandsInPlaceOfTheUnits) {

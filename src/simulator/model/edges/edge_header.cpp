@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <utility>
 
 #include "simulator/model/values/names.hpp"
 
@@ -23,9 +24,33 @@ bool continues_title(const std::string& title, const Cell& word) {
                              is_unit(word.text) || (!plain.empty() && !known_name(title + plain).empty()));
 }
 
+/// Whether it is its name and its unit, with no sign that could change them, as in `-weight` or `delay
+/// (m/s)`.
+bool is_plainly_written(const EdgeTitle& title) {
+  std::string text = title.text;
+  for (char& sign : text) sign = static_cast<char>(std::tolower(static_cast<unsigned char>(sign)));
+  std::string_view rest = text;
+  const auto take = [&](std::string_view word) {
+    const bool is_next = (rest = without_blanks(rest)).starts_with(word);
+    if (is_next) rest.remove_prefix(word.size());
+    return is_next;
+  };
+  const auto take_framed = [&](std::string_view word) {
+    constexpr std::string_view frames = "_.,;:#'\"`()[]{}<>";
+    while (!(rest = without_blanks(rest)).empty() && frames.find(rest.front()) != std::string_view::npos)
+      rest.remove_prefix(1);
+    return take(word);
+  };
+  if (!take_framed(title.name)) return false;
+  if (!take("/")) take("-");
+  return take_framed(title.unit) && take_framed("") && rest.empty();
+}
+
 bool has_its_unit(const EdgeTitle& title) {
-  return title.name == "weight" ? std::ranges::count(weight_units, title.unit) > 0
-                                : title.unit.empty() || (title.name == "delay" && title.unit == "ms");
+  if (title.name == "weight")
+    return std::ranges::count(weight_units, title.unit) > 0 && is_plainly_written(title);
+  if (title.name == "delay") return (title.unit.empty() || title.unit == "ms") && is_plainly_written(title);
+  return title.unit.empty();
 }
 
 /// A title such as `weights` or `delay (s)` stands in for a column that is missing, but makes it a fault.
@@ -74,9 +99,11 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Runs of letters and digits. Any sign beyond ASCII counts as a letter.
+/// Runs of letters and digits. % and any sign beyond ASCII count as a letter.
 std::vector<std::string_view> words_of(std::string_view text) {
-  const auto is_of_word = [](unsigned char sign) { return sign >= 0x80 || std::isalnum(sign) != 0; };
+  const auto is_of_word = [](unsigned char sign) {
+    return sign >= 0x80 || sign == '%' || std::isalnum(sign) != 0;
+  };
   std::vector<std::string_view> words;
   for (auto end = text.begin(); end != text.end();) {
     const auto first = std::find_if(end, text.end(), is_of_word);
@@ -103,6 +130,26 @@ std::optional<std::pair<EdgeColumn, std::string>> unit_in(std::string_view word)
   if (word == "pA" || word == "mV" || word == "nS") return {{weight_column, plain_name(word)}};
   if (word == "ms" || word == "msec" || word.starts_with("millisec")) return {{delay_column, "ms"}};
   return {};
+}
+
+/// The column of weights or delays, if the word is its name or the plural.
+std::optional<EdgeColumn> measure_called(std::string_view word) {
+  const std::string plain = plain_name(word);
+  for (const EdgeColumn column : {weight_column, delay_column}) {
+    if (plain == edge_columns[column] || plain == fmt::format("{}s", edge_columns[column])) return column;
+  }
+  return {};
+}
+
+/// Whether a sentence or a list goes on with the word, after the name of a column.
+bool only_goes_on(std::string_view word) {
+  constexpr std::string_view known[] = {"and", "are", "as", "by",      "for",     "from", "is",
+                                        "of",  "per", "to", "sources", "targets", "with"};
+  return std::ranges::count(known, plain_name(word)) > 0 || EdgeTitle{std::string(word)}.is_harmless();
+}
+
+bool has_name(std::string_view text, std::string_view name) {
+  return plain_name(text).find(name) != std::string::npos;
 }
 
 }  // namespace
@@ -186,6 +233,46 @@ bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header) {
     }
   }
   return true;
+}
+
+bool names_all_columns(std::string_view text) {
+  return std::ranges::all_of(edge_columns, [&](std::string_view name) { return has_name(text, name); });
+}
+
+std::optional<std::string> take_stated_units(std::string_view line, std::uint64_t number,
+                                             EdgeHeader& header) {
+  std::optional<EdgeColumn> follows;  // Whatever comes next in its cell may be its unit.
+  const char* end = line.data();
+  for (const std::string_view word : words_of(line)) {
+    if (std::string_view(end, word.data()).find_first_of(",;|\t") != std::string_view::npos) follows.reset();
+    end = word.data() + word.size();
+    if (const auto named = measure_called(word)) {
+      follows = named;
+      continue;
+    }
+    if (is_no_unit(word)) continue;
+    const std::optional<EdgeColumn> column = std::exchange(follows, {});
+    const auto is_its_title = [&](const EdgeTitle& title) {
+      const bool is_of_another = column && is_unit(word) && !has_name(title.text, edge_columns[*column]);
+      return !is_of_another && std::ranges::count(words_of(title.text), word) > 0;
+    };
+    if (std::ranges::any_of(header.titles, is_its_title)) continue;
+    std::string_view stated = word;
+    if (const EdgeTitle joined = title_from(std::string(word)); measure_called(joined.name)) {
+      stated.remove_prefix(joined.name.size());
+    } else if (!is_unit(word) && (!column || only_goes_on(word))) {
+      continue;
+    }
+    const auto found = unit_in(stated);
+    if (!found || found->first != column.value_or(found->first)) return std::string(word);
+    EdgeTitle& title = header.titles[header.positions[found->first]];
+    if (title.unit.empty()) {
+      title = {fmt::format("{} {}", title.text, stated), title.name, found->second};
+      header.line = std::max(header.line, number);  // By which its readers see that it has changed.
+    }
+    if (title.unit != found->second) return std::string(word);
+  }
+  return {};
 }
 
 ColumnOrder EdgeHeader::order() const {

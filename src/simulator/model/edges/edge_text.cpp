@@ -45,9 +45,12 @@ EdgeText::EdgeText(std::filesystem::path file, std::optional<ByteRange> part)
 
 bool EdgeText::next(EdgeRow& row) {
   while (const auto line = lines_.next()) {
-    if (!has_header() || !offers_.empty() || !listed_orders_.empty() || is_marked(*line) ||
+    if (!has_header() || !offers_.empty() || !descriptions_.empty() || is_marked(*line) ||
         !read_numbers(*line, header_)) {
-      if (!may_hold_row(*line)) continue;
+      if (!may_hold_row(*line)) {
+        if (names_all_columns(*line)) descriptions_.emplace(lines_.line_number(), *line);
+        continue;
+      }
       choose_header(*line);
       if (!read_numbers(*line, header_)) refuse_row(*line);
     }
@@ -157,6 +160,17 @@ void EdgeText::choose_header(std::string_view row) {
                                  header_.line));
   }
   if (!std::exchange(has_rows_, true) && header_.line > 1) check_lines_above();
+  for (const auto& [line, text] : std::exchange(descriptions_, {})) {
+    if (line == header_.line) continue;
+    const std::string_view unmarked = std::string_view(text).substr(text.find_first_not_of("#% \t"));
+    const std::optional<std::string> word = take_stated_units(unmarked, line, header_);
+    if (!word) continue;
+    lines_.refuse_at(
+        line, fmt::format("this line names the columns, and {} may be a unit that the header in line {} "
+                          "lacks; nothing is converted. If the weights are in pA, mV or nS and the "
+                          "delays in ms, remove this line",
+                          in_quotes(*word), header_.line));
+  }
 }
 
 /// Labels and colours may begin with a mark, and a spreadsheet's errors do, in each language otherwise. A

@@ -42,6 +42,7 @@ class EdgeText {
   /// The layouts of the lines since the latest row that may be headers. The next row shows which is.
   std::vector<EdgeHeader> offers_;
   std::map<ColumnOrder, std::uint64_t> listed_orders_;  // by the comments since the last row, with a line
+  std::map<std::uint64_t, std::string> descriptions_;   // the lines since then that name all columns
   EdgeHeader nearest_ = {.line = 1, .lacking = edge_columns.size(), .fault = "there is no header"};
   std::uint64_t titles_above_ = 0;
   bool has_rows_ = false;
