@@ -366,7 +366,10 @@ def _synapses(
         return options
     if isinstance(projection, str) or not isinstance(projection, Iterable):
         projection = [projection]
-    projections = _repeated("--projection", projection)
+    # With a zero before it, a position is not taken for a name that is a number.
+    projections = _repeated(
+        "--projection", (each if isinstance(each, str) else f"0{each}" for each in projection)
+    )
     if not projections:
         raise InputError("the list of projections is empty")
     return [*options, *projections]

@@ -34,6 +34,14 @@ CLI::Option* add_text(CLI::App& app, const std::string& name, const std::string&
   return app.add_option_function<std::string>(name, take, help)->type_name(value_name)->take_last();
 }
 
+/// A repeated one is refused, since its user may think that the selections add up.
+void add_selection(CLI::App& app, const std::string& name, const std::string& value_name,
+                   const std::string& help, std::optional<std::string>& value) {
+  add_text(app, name, value_name, help, [&value](const std::string& text) {
+    value = text;
+  })->multi_option_policy(CLI::MultiOptionPolicy::Throw);
+}
+
 /// CLI11 reads a flag's value as a count, and lets the errors of that through.
 std::string why_no_flag_value(const std::string& text) try {
   CLI::detail::to_flag_value(text);
@@ -289,7 +297,7 @@ class CommandLine {
         ->allow_extra_args(false);
     const auto add = [&](const char* name, const char* value_name, const char* help,
                          std::optional<std::string>& value) {
-      return add_text(app, name, value_name, help, [&value](const std::string& text) { value = text; });
+      add_selection(app, name, value_name, help, value);
     };
     add("--population", "NAME", "Only synapses within this one", filter.both.population);
     add("--source-population", "NAME", "Only those from this one", filter.sources.population);
@@ -461,10 +469,8 @@ class CommandLine {
 
   void add_filter(CLI::App& app) {
     sim::SpikeFilter& filter = arguments_.filter;
-    add_text(app, "--population", "NAME", "Only this one",
-             [&filter](const std::string& text) { filter.population = text; });
-    add_text(app, "--neurons", "IDS", "Only these, such as 1-100,205",
-             [&filter](const std::string& text) { filter.neurons = text; });
+    add_selection(app, "--population", "NAME", "Only this one", filter.population);
+    add_selection(app, "--neurons", "IDS", "Only these, such as 1-100,205", filter.neurons);
     add_window(app);
   }
 

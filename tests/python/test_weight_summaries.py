@@ -213,3 +213,34 @@ def test_a_kept_script_is_read_by_its_own_ids_and_with_its_changes(tmp_path):
     [row] = run.weight_means("stdp_synapse", groups={"a": sources, "b": targets})[1:2]
     assert row.tolist()[:4] == ("a", "b", 8, pytest.approx(np.mean(expected)))
     assert run.stats(neurons=targets)["neurons"].sum() == 4
+
+
+def test_a_word_that_may_mean_two_projections_is_refused(tmp_path):
+    model = spikemux.Model(1)
+    model.add_population("E", 5, "iaf_psc_exp")
+    for weight, name in enumerate(["1", "7", "2"], 10):
+        model.add_projection("E", "E", "one_to_one", name=name, weight=weight)
+    run = spikemux.run(model, tmp_path / "run", progress=False, threads=1)
+    assert [run.weight_means(projection=each)["mean"][0] for each in (0, 1, "7", "2")] == [10, 11, 11, 12]
+    with pytest.raises(spikemux.InputError, match="'1' is the name of one projection and the position of"):
+        run.weight_means(projection="1")
+    assert [run.weight_means(projection=each)["mean"][0] for each in ("01", "00")] == [
+        11,
+        10,
+    ]  # As it offers.
+    with pytest.raises(spikemux.InputError, match="there is no projection"):
+        run.weight_means(projection=7)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        *(("weights", "--projection=0", each) for each in ("--sources", "--targets", "--neurons")),
+        *(("weights", "--projection=0", f"--{each}population") for each in ("", "source-", "target-")),
+        *((command, each) for command in ("spikes", "stats") for each in ("--neurons", "--population")),
+    ],
+)
+def test_no_part_of_a_repeated_selection_is_dropped(run, words):
+    command, *options, repeated = words
+    with pytest.raises(spikemux.InputError, match=f"{repeated}: At [Mm]ost 1"):
+        call(command, run.folder, *options, repeated, "1", repeated, "2")

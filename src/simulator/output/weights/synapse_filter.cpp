@@ -20,12 +20,18 @@ SynapseType synapse_type_named(const Model& model, const std::string& name) {
 }
 
 std::size_t projection_called(std::string_view word, const std::vector<std::string>& names) {
-  const auto found = std::ranges::find(names, word);
-  if (!word.empty() && found != names.end()) return found - names.begin();
   std::size_t position = 0;
   const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), position);
   const bool is_position = error == std::errc() && end == word.data() + word.size();
-  if (is_position && position < names.size()) return position;
+  const std::size_t named = word.empty() ? names.size() : std::ranges::find(names, word) - names.begin();
+  if (is_position && position < names.size()) {
+    if (named == names.size() || named == position) return position;
+    throw InputError(fmt::format(
+        "{0} is the name of one projection and the position of another; write 0{1} for the latter, and 0{2} "
+        "for the one with that name",
+        in_quotes(word), word, named));
+  }
+  if (named < names.size()) return named;
   if (names.empty()) throw InputError("--projection: the run's model has no [[projection]]");
   Names known(names.begin(), names.end());
   std::erase(known, "");
