@@ -109,3 +109,46 @@ def test_another_seed_is_refused_if_it_would_keep_listed_draws(more, tmp_path):
     spikemux.plan(tmp_path / "m.toml", seed=7)
     with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:6; "):
         spikemux.run(tmp_path / "m.toml", tmp_path / "run", seed=1, progress=False)
+
+
+def test_a_model_that_refuses_other_seeds_has_no_law_and_refuses_in_every_stage(tmp_path):
+    stages = "".join(f"nest.Simulate(5); others.C_m = {each}\n" for each in (200.0, 210.0, 220.0))
+    run_text(FEW.replace("MORE", stages + "cells[0].I_e = 0.0"), "--write-model", "m.toml", folder=tmp_path)
+    files = list(tmp_path.glob("m*.toml"))
+    assert len(files) == 4
+    for file in files:
+        assert "otherwise" not in file.read_text()
+        with pytest.raises(spikemux.InputError, match="write the model with another rng_seed$"):
+            spikemux.plan(file, seed=1)
+
+
+@pytest.mark.parametrize(
+    "rule, delay, read, is_refused",
+    [
+        ("pairwise_bernoulli", "1.0", "len(nest.GetConnections(cells, cells))", True),
+        ("pairwise_bernoulli", "1.0", "nest.num_connections", True),
+        ("all_to_all", "nest.random.uniform(0.1, 90)", "nest.max_delay", True),
+        ("all_to_all", "nest.random.uniform(2, 90)", "nest.min_delay", True),
+        ("all_to_all", "1.0", "nest.num_connections, nest.min_delay, nest.max_delay", False),
+        ("pairwise_bernoulli", "nest.random.uniform(0.1, 90)", "", False),
+    ],
+)
+def test_another_seed_is_refused_if_the_script_read_what_a_rule_drew(rule, delay, read, is_refused, tmp_path):
+    rule = {"rule": rule} | ({} if rule == "all_to_all" else {"p": 0.1})
+    script = f"""import nest
+cells = nest.Create("iaf_psc_exp", 20)
+nest.Connect(cells, cells, {rule}, {{"delay": {delay}}})
+{read}
+nest.Simulate(100)
+"""
+    run_text(script, "--write-model", "m.toml", folder=tmp_path)
+    table = spikemux.Model.load(tmp_path / "m.toml").document.get("listed_draws", {"lines": []})
+    assert [line.split(":")[1] for line in table["lines"]] == ["4"] * is_refused
+
+
+def test_another_seed_is_refused_if_the_script_drew_before_a_reset(tmp_path):
+    first = "import nest; nest.random.uniform().GetValue(); nest.ResetKernel(); nest.ResetKernel()"
+    script = FEW.replace("import nest", first).replace("MORE", "")
+    run_text(script, "--write-model", "m.toml", folder=tmp_path)
+    with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:1; "):
+        spikemux.plan(tmp_path / "m.toml", seed=1)

@@ -85,7 +85,7 @@ def test_another_seed_moves_no_positions_from_which_a_written_model_has_values(u
     USES[use](layer)
     nest.Simulate(1)
     model = spikemux.Model.load(tmp_path / "model.toml")
-    assert bool(model.document.pop("listed_draws", None)) == (use != "none")  # As its refusal offers.
+    assert bool(model.document.pop("listed_draws", None)) == (use != "none")  # Or it refuses the seed.
     run = spikemux.run(model, tmp_path / "run", seed=5, progress=False)
     rows = call("positions", run.folder / "model/model.toml").splitlines()[1:]
     assert (np.loadtxt(rows, delimiter=",")[:, 1:].tolist() == nest.GetPosition(layer)) == (use != "none")

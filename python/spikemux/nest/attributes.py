@@ -34,8 +34,8 @@ MOST_TICS = 2**60 - 1  # Of a finite time in NEST.
 # The attributes that follow from the kernel's state.
 _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "biological_time": lambda kernel: kernel.settings.nest_ms(kernel.settings.step),
-    "min_delay": lambda kernel: kernel.settings.nest_ms(kernel.slice_steps),
-    "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delays.extreme(LONGEST)),
+    "min_delay": lambda kernel: kernel.delays.shown_ms(kernel.slice_steps),
+    "max_delay": lambda kernel: kernel.delays.shown_ms(kernel.delays.extreme(LONGEST)),
     "ms_per_tic": lambda _: MS_PER_TIC,
     "tics_per_step": lambda kernel: kernel.settings.step_us,
     "build_info": lambda _: Status(BUILD_INFO, _refuse_build_info),

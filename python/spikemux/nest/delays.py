@@ -7,7 +7,7 @@ import numpy as np
 from .connect import Connector
 from .errors import unsupported
 from .links import Link
-from .listing import Listing
+from .listing import Listing, has_random_count
 from .nodes import Nodes
 from .parameters import Parameter
 from .settings import Settings
@@ -28,6 +28,13 @@ class DelayRange:
         self.former: list[int] = []  # The extremes of delays that have been replaced.
         self._kept_for = np.zeros(0)  # For each node, the longest learning delay that Connect gave.
         self._noted_links = 0
+        self._rests_on_draws = False  # Whether an extreme was found by drawing a link.
+
+    def shown_ms(self, steps: int) -> float:
+        """An extreme that the script reads."""
+        if self._rests_on_draws and self._settings.listed_draws:
+            self._settings.listed_draws.note()
+        return self._settings.nest_ms(steps)
 
     def refuse_longer_learning(self, changed: Link) -> None:
         """Before the link changes. NEST keeps a target's spikes for as long as its Connects asked."""
@@ -71,6 +78,7 @@ class DelayRange:
     def _is_empty(self, link: Link) -> bool:
         if link.rule is None or link.expected > SURE_COUNT:
             return False
+        self._rests_on_draws |= has_random_count(link)
         return self._listing.count(link) == 0
 
     def _bound(self, link: Link, end: int) -> int:
@@ -84,6 +92,7 @@ class DelayRange:
             tried = delay.draw(np.random.default_rng(0), min(int(link.expected) // 100, MOST_TRIED))
             if np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
                 return bound
+        self._rests_on_draws = True
         if link.rule is None:
             return self._bound(self._listing.listed_for_bounds(link), end)
         drawn = self._listing.census(link).delay_steps

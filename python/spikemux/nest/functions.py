@@ -58,7 +58,10 @@ def ResetKernel() -> None:
     old = current()
     if old.writer is not None and old.settings.step > 0:
         raise ResultsNeeded
-    start(old.options, old.settings.values)
+    listed = start(old.options, old.settings.values).settings.listed_draws
+    if listed and old.settings.listed_draws:  # The script may still hold what it drew.
+        for line in old.settings.listed_draws.lines():
+            listed.note(line)
 
 
 def SetKernelStatus(params: Mapping[str, Any]) -> None:

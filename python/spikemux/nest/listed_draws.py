@@ -48,7 +48,15 @@ class ListedDraws:
         if self._law_of(population, key, values):
             self.note()
 
+    def lines(self) -> list[str]:
+        self.stop_watching()
+        return list(self._lines)
+
     def with_laws(self, population: Table, seed: int) -> Table:
+        """Only if all draws have a law. Otherwise values could follow a new seed, and their copies not."""
+        if self.lines():
+            return population
+
         def written(key: str, values: Any) -> Any:
             law = self._law_of(population["name"], key, values)
             return {"listed": values, "seed": seed, "otherwise": law()} if law else values
@@ -60,8 +68,7 @@ class ListedDraws:
 
     def table(self, seed: int) -> Table | None:
         """The model's `listed_draws`."""
-        self.stop_watching()
-        return {"seed": seed, "lines": list(self._lines)} if self._lines else None
+        return {"seed": seed, "lines": lines} if (lines := self.lines()) else None
 
     def _law_of(self, population: str, key: str, values: Any) -> Callable[[], Any] | None:
         return self._laws.get(_identity(population, key, values)) if isinstance(values, np.ndarray) else None

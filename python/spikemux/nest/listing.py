@@ -87,6 +87,8 @@ class Listing:
     def total(self, links: Iterable[Link]) -> int:
         """The sum of their counts. The program draws the rules together, and their positions only once."""
         left, total = dict.fromkeys(links), 0
+        if self._settings.listed_draws and any(map(has_random_count, left)):
+            self._settings.listed_draws.note()
         for counted, connections in self._totals.items():
             if counted <= left.keys():
                 total += connections
@@ -94,7 +96,7 @@ class Listing:
                     del left[link]
         unknown: dict[bool, list[Link]] = {}
         for link in left:
-            if _has_random_count(link) and link not in self._drawn and link not in self._counted:
+            if has_random_count(link) and link not in self._drawn and link not in self._counted:
                 unknown.setdefault(_is_static(link), []).append(link)
             else:
                 total += self.count(link)
@@ -113,7 +115,7 @@ class Listing:
         if link.rule is None:
             return len(link.sources)
         name, expected = link.rule["rule"], link.expected
-        if _has_random_count(link):
+        if has_random_count(link):
             return self.census(link).connections
         if not link.rule["allow_autapses"] and name == "all_to_all":
             expected -= len(np.intersect1d(link.sources, link.targets))
@@ -168,7 +170,7 @@ class Listing:
         return replace(link, sources=sources, targets=targets, values=values, rule=None, pieces=[])
 
 
-def _has_random_count(link: Link) -> bool:
+def has_random_count(link: Link) -> bool:
     return link.rule is not None and link.rule["rule"] in ("pairwise_bernoulli", "pairwise_poisson")
 
 

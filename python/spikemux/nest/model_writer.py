@@ -24,6 +24,7 @@ class ModelWriter:
         self._first_file = file
         self._settings = settings
         self._listed = settings.listed_draws = ListedDraws()
+        self._was_listed = False
         self._nodes = nodes
         self._files = ModelFiles(nodes)
         self._stages: list[Stage] = []
@@ -43,11 +44,17 @@ class ModelWriter:
         _extend(stages, stage, len(stages) - 1)
         if keeps_other_spikes(stage.document, stages[0].document):
             stages, settled = [keeping_spikes_like(stage.document, each) for each in stages], 0
+        for each in self._nodes.populations:
+            if each.layer and each.layer.is_pinned:
+                self._listed.note(next(iter(each.lines)))
+        is_listed = bool(self._listed.lines())
+        if is_listed != self._was_listed:  # The first file must refuse a seed that a later one would.
+            settled = 0
         for number in range(max(settled, 1), len(stages)):
             refuse_users_file(self._file(number))
         for number in range(settled, len(stages)):
             self._write(stages[number], number)
-        self._stages = stages
+        self._stages, self._was_listed = stages, is_listed
 
     def _file(self, number: int) -> Path:
         first = self._first_file
@@ -58,9 +65,6 @@ class ModelWriter:
         duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
         document = with_nest_ids(stage.document, self._nodes)
         seed = document["simulation"]["seed"]
-        for each in self._nodes.populations:
-            if each.layer and each.layer.is_pinned:
-                self._listed.note(next(iter(each.lines)))
         populations = [
             self._listed.with_laws(keys, seed) | {"positions": each.layer and each.layer.written_keys()}
             for keys, each in zip(document["population"], self._nodes.populations, strict=False)

@@ -24,9 +24,8 @@ void require_seed_of_listed_draws(const Table& document, std::uint64_t seed) {
   if (own == seed) return;
   field->refuse(fmt::format(
       "the seed {} cannot change the random values that the script drew or read with the seed {} at {}; for "
-      "an independent trial, write the model with another rng_seed. If the trials are meant to share those "
-      "values, remove [{}] from this file",
-      seed, own, fmt::join(lines, ", "), listed_draws_key));
+      "an independent trial, write the model with another rng_seed",
+      seed, own, fmt::join(lines, ", ")));
 }
 
 }  // namespace spikemux::sim
