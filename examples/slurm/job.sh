@@ -60,20 +60,33 @@ find_command() {
     echo run
 }
 
-# Runs on each node, and prints a line if the folder is marked. Only its own node sees a folder below a mount point.
-# shellcheck disable=SC2317  # mark_folder has srun call it.
-mark_if_shared() {
-  mkdir -p -- "$1" && : >"$1/.seen-by-$SLURMD_NODENAME" || return
-  local seen=("$1"/.seen-by-*)
-  if ((${#seen[@]} > 1)); then : >>"$1/is-shared"; fi
-  [[ -e $1/is-shared ]] && rm -f -- "$1"/.seen-by-* && echo
+# Takes one of the next two functions and its arguments.
+on_each_node() {
+  srun --job-name=marker --mpi=none --export=ALL --overlap --kill-on-bad-exit=0 --output=all \
+    bash -c "$(declare -f "$1"); \"\$@\"" bash "$@"
 }
 
-# No rank enters a folder that lacks the mark.
+# Takes the folder, and prints the name of the note that it has left there, or that of the mark.
+# shellcheck disable=SC2317  # on_each_node has srun call it.
+leave_note() {
+  local note=.seen-by-$SLURMD_NODENAME-$SLURM_JOB_ID
+  if [[ -e $1/is-shared ]]; then echo is-shared; else mkdir -p -- "$1" && : >"$1/$note" && echo "$note"; fi
+}
+
+# Takes the folder and all notes. One that is missing lies below a mount point, or else this folder does.
+# shellcheck disable=SC2317  # Likewise.
+mark_if_shared() {
+  (cd -- "$1" && ls -- "${@:2}" >/dev/null && : >>is-shared && rm -f .seen-by-* && echo)
+}
+
+# No rank enters a folder that lacks the mark. A node that hangs or cannot write has no say.
 mark_folder() {
-  answer_within 10 ls -- "$folder/is-shared" ||
-    answer_within 60 srun --job-name=marker --mpi=none --export=ALL --overlap --kill-on-bad-exit=0 --output=all \
-      bash -c "$(declare -f mark_if_shared); mark_if_shared \"\$1\"" bash "$folder"
+  local note notes=() end=$((SECONDS + 30))
+  answer_within 10 ls -- "$folder/is-shared" && return
+  while ((SECONDS < end)) && read -r -t $((end - SECONDS)) note; do
+    if [[ $note == is-shared ]]; then return; elif [[ $note == .seen-by-* ]]; then notes+=("$note"); fi
+  done < <(exec 2>/dev/null; on_each_node leave_note "$folder")
+  ((${#notes[@]} > 1)) && answer_within 60 on_each_node mark_if_shared "$folder" "${notes[@]}"
 } >/dev/null
 
 # shellcheck disable=SC2317  # answer_within calls it.
@@ -81,7 +94,7 @@ lacks_mark() { [[ ! -e $folder/is-shared ]] && echo; }
 
 # Ranks would refuse the folder too, but their step would never end while one of them hangs.
 ask_for_mark() {
-  echo "job.sh: no two nodes could write to $folder, so it may lie below a mount point; if the folder is right, give this" \
+  echo "job.sh: the nodes could not prove that they share $folder, so it may lie below a mount point; if the folder is right, give this" \
     "where you can see it, and submit the job again: $(printf 'mkdir -p %q && touch %q' "$folder" "$folder/is-shared")" >&2
   exit 2
 }

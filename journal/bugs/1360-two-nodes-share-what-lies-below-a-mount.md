@@ -6,6 +6,6 @@
 
 **Cause.** Two nodes do share that folder, and nothing that they see tells them that another was meant.
 
-**No fix yet.** Only a mark from the user for every job would end it. A folder that the user has marked, on a machine with the mount, does not help while two other nodes can make a mark of their own.
+**Fix.** The script marks a folder only if every node that can write to it sees the same one. Otherwise it asks the user. A majority would not do: two of three nodes without the mount look like one of three.
 
-**Test.** `test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share` in `tests/cli/test_job_mounts.py` is expected to fail.
+**Test.** `test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share` in `tests/cli/test_job_mounts.py`.

@@ -150,7 +150,7 @@ def test_the_folder_of_an_earlier_release_is_taken_in(lab, release, options):
     saved, record, before = lab.status()["last_saved_step"], spikes(lab, "first"), snapshot(left)
     for name in ("checkpoints", "record"):  # so that only the subfolder has the state
         shutil.rmtree(run / name)
-    lab.call("resume", "run", "--duration", 100, *ALONE, *options)
+    lab.call("resume", "run", "--duration", 100, *ALONE, *options, "--accept-missing-disks")
     assert lab.report()["first_step"] == saved > 0
     assert spikes(lab, "run").startswith(record) and snapshot(left) == before
 

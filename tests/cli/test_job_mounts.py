@@ -3,7 +3,6 @@
 import os
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import MODEL
 from test_job_faults import HANG, Job
 from test_tasks import MPIEXEC, needs_mpi, variables_for_nodes
@@ -39,9 +38,21 @@ def test_a_job_that_ends_well_leaves_its_record_in_the_shared_folder(lab):
 def test_a_job_goes_on_without_its_first_node_if_that_lacks_the_mount(lab):
     unmount(lab, "a")
     job = Job(lab, *SHORT, cwd="below-a")
+    assert job.end() == 2 and "touch run/is-shared" in job.log
+    (lab.path / "run/is-shared").touch()
+    job = Job(lab, *SHORT, cwd="below-a")
     assert job.end() == 0 and job.left_out() == ["a"]
     lab.check()
-    assert not list(lab.path.glob("run/.seen-by-*")) and not stray_runs(lab)
+    assert not stray_runs(lab)
+
+
+def test_it_needs_no_mark_for_that_if_nothing_can_be_made_below_the_mount_point(lab):
+    unmount(lab, "a")
+    (lab.path / "below-a/run").symlink_to("/proc/nothing")
+    job = Job(lab, *SHORT, cwd="below-a")
+    assert job.end() == 0 and job.left_out() == ["a"]
+    lab.check()
+    assert not list(lab.path.glob("run/.seen-by-*"))
 
 
 def test_a_stale_run_below_the_mount_point_is_not_continued(lab):
@@ -79,9 +90,8 @@ def test_a_job_of_two_asks_for_the_mark_if_one_node_hangs(lab):
     lab.check()
 
 
-@open_bug(1360, "two nodes that share what lies below a mount point mark it")
 def test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share(lab):
     unmount(lab, "a")
     (lab.path / "mount-b").write_text((lab.path / "mount-a").read_text())
     job = Job(lab, *SHORT, cwd="below-a")
-    demand(job.end() != 0 or lab.status() is not None, job.log)
+    assert job.end() == 2 and not stray_runs(lab)
