@@ -211,6 +211,27 @@ TEST_F(Retention, ARewritingThatLacksACopyDoesNotDisplaceItsSource) {
   EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
 }
 
+// Without a witness, the saver may yet wake and mark it, and the first recovery may yet wake and remove it.
+TEST_F(Retention, AnUnmarkedSaveIsStoredAnewAfterAnUnfinishedRecovery) {
+  do_without_witness();
+  for (const unsigned disks : {1, 2}) {
+    SCOPED_TRACE(disks);
+    folder_of = [=](Machine machine) { return 10 * disks + machine % disks; };
+    finish(2, 2, 40);
+    before_disk = [](std::string_view, const Path& path) {
+      if (path.filename().string().starts_with("saved60")) throw Fault("killed");
+    };
+    EXPECT_THAT(run_all(2, 2, 60)[0].error, testing::HasSubstr("killed"));
+    const Path unmarked = checkpoints().back();
+    ASSERT_EQ(kept_steps().back(), 60U);
+    crash_in_the_load(2, 2, 60);
+    allow_room_for(3);
+    EXPECT_EQ(finish(2, 2, 60).result.first_step, 60U);
+    EXPECT_THAT(kept_steps(), ElementsAre(40, 60));
+    EXPECT_FALSE(fs::exists(unmarked));
+  }
+}
+
 TEST_F(Retention, ABranchRecoversFromALostDiskInTheStatedRoom) {
   finish(2, 2, 40);
   const Origin origin = origin_in(disk, folder());

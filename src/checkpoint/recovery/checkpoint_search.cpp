@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/summary.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
@@ -24,7 +25,7 @@ std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts
 
 /// Collective. The last epoch that has begun a recovery since the mark's, if there is one.
 Epoch last_unfinished_recovery(const Context& context, const Mark& mark) {
-  if (!context.witness->knows_last_save() || mark.epoch == 0) return 0;
+  if (mark.epoch == 0) return 0;
   Epoch last = context.witness->newest_epoch();
   if (context.leads()) {
     for (const auto& probe :
@@ -36,29 +37,48 @@ Epoch last_unfinished_recovery(const Context& context, const Mark& mark) {
   return last > mark.epoch ? last : 0;
 }
 
+/// Collective. Whether no step beyond the `mark` has been reported, or will be. Without a witness, nothing
+/// keeps a machine that sleeps beside others from marking one.
+bool is_last_save(const Context& context, const Mark& mark) {
+  if (context.witness->vouches()) return true;
+  if (context.sites.count() > 1) return false;
+  std::optional<MarkFile> file;
+  if (context.leads())
+    file = newest_mark_file(context.disk, context.folder, list_record(context.disk, context.folder));
+  const bool was_alone = file && file->format != 0 && file->mark.epoch == mark.epoch &&
+                         file->content.disks == 1 && file->content.attendance.empty();
+  return holds_anywhere(context.communicator, Channel::main, was_alone);
+}
+
 /// A recovery removes unsaved checkpoints, and the `unfinished` one may only be asleep. So these are left
-/// out.
+/// out if it `condemns` them, and otherwise stored anew.
 CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
                                    const RecoveryOptions& options, const Mark& mark, Epoch unfinished,
-                                   const RecordSurvey& record, RunObserver& observer) {
+                                   bool condemns, const RecordSurvey& record, RunObserver& observer) {
   const Step saved = mark.saved;
   const Step record_end = record.whole_through();
   CheckpointChoice choice;
   const std::vector<CheckpointId> all = list_checkpoints(context, folders);
+  const auto may_vanish = [&](const CheckpointId& id) {
+    return id.epoch < unfinished && std::pair(id.epoch, id.step) > std::pair(mark.epoch, saved);
+  };
   const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
     choice.id = id;
     choice.parts = std::move(parts);
     choice.replay = std::move(replay);
-    choice.is_superseded = std::ranges::any_of(all, [&](const CheckpointId& other) {
+    // A recovery that has stored the step anew may yet remove this one, and all that it builds on.
+    const bool is_superseded = std::ranges::any_of(all, [&](const CheckpointId& other) {
       return other.step == id.step && other.epoch > id.epoch && other.epoch <= mark.epoch;
     });
-    if (choice.is_superseded) choice.parts.in_place = choice.replay.has_safe_anchor = false;
+    if (is_superseded || may_vanish(id)) choice.parts.in_place = false;
+    if (is_superseded || (may_vanish(id) && choice.parts.anchor > saved))
+      choice.replay.has_safe_anchor = false;
   };
   for (const CheckpointId& id : all) {
     // An interrupted rewriting may lack copies that the checkpoint which it came from has.
     if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
     if (id.step < context.origin_step()) continue;
-    if (id.epoch < unfinished && std::pair(id.epoch, id.step) > std::pair(mark.epoch, saved)) {
+    if (condemns && may_vanish(id)) {
       choice.condemned.push_back(id);
       continue;
     }
@@ -102,12 +122,13 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
   const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
                                 (end == options.last_step || (end > 0 && !has_any_passed()));
   std::optional<Summary> summary = summary_would_do ? find_summary(context, folders, end) : std::nullopt;
+  const Epoch unfinished = with_origin ? 0 : last_unfinished_recovery(context, mark);
+  const bool condemns = unfinished != 0 && is_last_save(context, mark);
   CheckpointChoice choice =
-      choose_checkpoint(context, folders, options, mark,
-                        with_origin ? 0 : last_unfinished_recovery(context, mark), record, observer);
+      choose_checkpoint(context, folders, options, mark, unfinished, condemns, record, observer);
   // If the saved one is lost, they are all that is left.
   if (!choice.condemned.empty() && choice.step() < mark.saved)
-    choice = choose_checkpoint(context, folders, options, mark, 0, record, observer);
+    choice = choose_checkpoint(context, folders, options, mark, unfinished, false, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == end) summary.reset();
   if (summary && !fits_summary(context, record, end, summary->counts)) {

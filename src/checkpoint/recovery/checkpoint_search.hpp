@@ -21,9 +21,6 @@ struct CheckpointChoice {
   std::vector<IncompleteCheckpoint> incomplete = {};  ///< Of those that are newer.
   std::vector<CheckpointId> condemned = {};  ///< Unsaved ones that an earlier recovery may yet remove.
   bool doubts_later_record = false;          ///< It does not fit a newer checkpoint, or the summary.
-  /// A recovery has stored its step anew, and may only be asleep before it removes this one and all that it
-  /// builds on. So it must be stored anew too, and whole.
-  bool is_superseded = false;
 
   Step step() const { return id ? id->step : 0; }
 };

@@ -142,7 +142,6 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
 
   RollOfDisks roll{{.epoch = all.epoch, .saved = all.saved}};
   if (!all.witness.address.empty()) roll.witness = all.witness;
-  roll.has_one_disk = all.epoch != 0 && all.disks == 1 && context.sites.count() == 1;
   // A damaged mark, or an early release's, does not count its disks.
   const bool is_counted = all.epoch != 0 && all.disks != 0;
   if (!is_counted) roll.lacks_an_owner = lacks_an_owner(context);

@@ -10,7 +10,6 @@ struct RollOfDisks {
   Machine wanted = 0;                       ///< The disks of that epoch.
   Machine present = 0;                      ///< Those that were in it, and have come as far.
   std::optional<WitnessName> witness = {};  ///< Of the newest file that names one.
-  bool has_one_disk = false;                ///< By an intact mark.
   bool lacks_an_owner = false;  ///< No mark counts the disks, but one that has saved a part is not here.
 
   bool is_whole() const { return present >= wanted && !lacks_an_owner; }

@@ -21,8 +21,6 @@ class RunWitness {
   Mark last_saved() const { return last_saved_; }
   /// Whether it knows all that the disks do, and so tells what the missing ones have saved.
   bool vouches() const { return vouches_; }
-  /// Whether no step beyond the newest mark, or beyond last_saved(), can have been reported.
-  bool knows_last_save() const { return vouches_ || roll_.has_one_disk; }
   /// Throws StepPassed if last_saved() lies beyond the call, which a crash may have kept from the marks.
   void throw_if_passed() const;
 
