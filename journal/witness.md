@@ -73,12 +73,12 @@ Now a record moves under a **new random key**. Nobody can find it until the old 
 ### Sleepers
 
 The swap stops no writes. A recovery that sleeps after its claim can still remove an unsaved checkpoint that a later one has taken ([bug 1380](bugs/1380-sleeper-removes-an-adopted-save.md)). So after a recovery that has not finished, the next one leaves such checkpoints out, and removes them itself.
-That is safe only if they are known not to have been reported, by the witness or by the mark of the only disk. Writing them anew would be safe everywhere, but needs the room of a whole checkpoint.
+That is safe only if they will never be reported, which a witness shows, or the mark of a run on one machine. Otherwise, and if the saved one is lost, such a checkpoint is stored anew ([bug 1502](bugs/1502-a-condemned-save-is-marked.md)).
+That takes more room, and that of a whole checkpoint if it builds on unsaved slices.
 
 A recovery that has stored a step anew can also wake and remove the former layout ([bug 1383](bugs/1383-sleeper-removes-a-former-layout.md)). So a checkpoint is stored anew, and whole, if a later one of its step was named but cannot be used.
 
-Three gaps stay, each for a sleeper that shares a disk with its successor. The first mend does not work on several disks without a witness, nor if the unsaved checkpoint is all that the successor has.
-And the second removes the unusable checkpoint to make room, so the step is lost if the sleeper wakes in the middle of the rewriting.
+One gap stays, for a sleeper that shares a disk with its successor. That removes the unusable checkpoint to make room, so the step is lost if the sleeper wakes in the middle of the rewriting.
 
 ### What the simulation shows
 

@@ -7,6 +7,6 @@ The third found it whole, went on from it and reported its step. Then the second
 
 **Cause.** A recovery looks for a later epoch before it removes anything, but can sleep after that look. And a whole checkpoint was taken in place, even if it had never been saved.
 
-**Fix.** After a recovery that has not finished, the next one leaves out the unsaved checkpoints of earlier epochs, and removes them. [The gaps that stay](../witness.md#sleepers) are in the journal of the witness.
+**Fix.** After a recovery that has not finished, the next one leaves out the unsaved checkpoints of earlier epochs, and removes them. Where a sleeper may yet mark them, it stores them anew ([1502](1502-a-condemned-save-is-marked.md)).
 
 **Test.** The plot `finish_an_interrupted_save` in `simulation.HistoriesLoseNoReportedStep`. With `planted/condemned-save-is-taken.patch`, which takes the fix back, it fails.

@@ -16,11 +16,11 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 42 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 2 | 24 |
+| [Not yet sorted](#not-yet-sorted) | 2 | 30 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 208 |
 | [Reading results](#reading-results) | 1 | 43 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 88 |
-| [Slurm and MPI](#slurm-and-mpi) | 3 | 70 |
+| [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
@@ -457,8 +457,14 @@ Older files say *host* both for a machine and for an application of the library.
 - [1460](1460-sign-of-zero-in-stdp-nn-symm.md) a weight of -0.0 was refused under a negative `Wmax`
 - [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
 - [1462](1462-false-claims-about-nest.md) three false claims about NEST
+- [1480](1480-removing-listed-draws-mixes-seeds.md) the advice to remove `[listed_draws]` mixed two seeds
+- [1481](1481-a-later-header-drops-units.md) a line above the header lost its units
+- [1482](1482-punctuation-in-a-unit-is-dropped.md) signs in a title were dropped
+- [1483](1483-a-position-is-taken-for-a-name.md) a selection of weights was not the one that was asked for
+- [1484](1484-another-seed-keeps-read-counts.md) another seed kept what a script had made from a random count
 - [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
 - [1501](1501-a-crash-in-a-save-hides-a-missing-disk.md) after a crash in a save, a damaged mark still hid a missing disk
+- [1502](1502-a-condemned-save-is-marked.md) a recovery gives up a save that a woken machine has just marked
 
 ## PyNEST scripts
 
@@ -823,7 +829,6 @@ Older files say *host* both for a machine and for an application of the library.
 
 - [94](94-paused-in-mpi-init-or-finalize.md) **Open:** a rank that was paused in `MPI_Init` or `MPI_Finalize` held all others for good
 - [1230](1230-a-job-ends-before-its-watchers-look.md) **Open:** a job that loses its first node, and ends before a watcher looks, is not requeued
-- [1360](1360-two-nodes-share-what-lies-below-a-mount.md) **Open:** two nodes that share what lies below a mount point can mark it
 - [49](49-second-job-enters-a-running-folder.md) a second MPI job was let into the local folders of a running one
 - [51](51-wrapper-on-a-terminal.md) a wrapper under `srun --pty` split the job
 - [97](97-own-mpi-calls-deadlock.md) a host's blocking MPI call deadlocked in a burst
@@ -893,6 +898,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1297](1297-one-lost-mount-hides-a-job.md) one lost mount of two hid a whole job
 - [1308](1308-status-lists-a-containers-process-ids.md) `status` listed a container's process ids
 - [1313](1313-a-stop-under-intel-mpi-aborts-the-job.md) under Intel MPI, a stop by a signal aborted the job
+- [1360](1360-two-nodes-share-what-lies-below-a-mount.md) two nodes that share what lies below a mount point can mark it
 - [1441](1441-the-submitting-node-marks-its-mount-point.md) the node that had submitted a job marked the folder below its mount point
 
 ## Starting and failing machines
