@@ -352,6 +352,18 @@ TEST_F(Witnessed, AMoveClosesACopyInItsNewPlace) {
   expect_refusal(2, HasSubstr("gives up 60 steps"));
 }
 
+TEST_F(Witnessed, AnOldPlaceThatReturnsYieldsToItsMirror) {
+  finish(2, 2, 40);
+  take_images(2, 10);
+  witness.address = (scratch.path() / "mirror").string();
+  fs::copy(home, witness.address, fs::copy_options::recursive);
+  fs::rename(home, scratch.path() / "unmounted");
+  finish(2, 2, 100);
+  fs::rename(scratch.path() / "unmounted", home);
+  use_folders_from(10);
+  expect_refusal(1, HasSubstr("gives up 60 steps"));
+}
+
 TEST_F(Witnessed, AMoveThatBrokeOffLeavesNoSecondWitness) {
   finish(2, 2, 40);
   take_images(2, 10);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "checkpoint/witness/folder_calls.hpp"
 
@@ -45,8 +46,9 @@ void Custody::inquire(const Inquiry& inquiry) {
   choose(given);
 }
 
-/// The first place with a record of that key, or else with a damaged one. The user may have given its folder
-/// another name. And if no file names a witness, a crash may have come first, or all disks may be older.
+/// The place with the latest record of that key, or else with a damaged one. The user may have given its
+/// folder another name. And if no file names a witness, a crash may have come first, or all disks may be
+/// older.
 Custody::Source Custody::search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
                                 Patience& patience) {
   std::vector<std::string> places = {name.address, given};
@@ -58,18 +60,22 @@ Custody::Source Custody::search(const WitnessName& name, const std::string& give
         places.push_back(folder);
     }
   }
+  if (given == name.address) places.front().clear();
   std::erase(places, "");
-  Source damaged;
+  const auto rank = [](const Source& source) {
+    const WitnessRecord record = source.seen.record.value_or(WitnessRecord());
+    return std::tuple(source.seen.version.has_value(), record.epoch, record.saved.order());
+  };
+  Source latest;
   for (const std::string& place : places) {
     WitnessLine& line = line_to({place, name.key});
     const bool is_named = place == name.address && !inquiry.accepts_new_witness;
     const bool must_exist = is_named && !inquiry.is_start && (given.empty() || given == place);
     Source source{&line,
                   is_named || place == given ? line.read(patience, must_exist) : line.glance(patience)};
-    if (source.seen.record) return source;
-    if (source.seen.version) damaged = source;
+    if (rank(source) > rank(latest)) latest = std::move(source);
   }
-  return damaged;
+  return latest;
 }
 
 bool Custody::has_changed() {
