@@ -22,9 +22,18 @@ class Scene {
  public:
   /// Starts the machines, and then runs `script` as a task.
   static void play(Machine machines, Rank ranks_each, const std::function<void(Scene&)>& script) {
+    play({.witness = machines > 1 ? "simulated://witness" : ""}, machines, ranks_each, script);
+  }
+  /// The user gives every word.
+  static void play_without_witness(Machine machines, Rank ranks_each,
+                                   const std::function<void(Scene&)>& script) {
+    play({.accepts_lost_steps = true}, machines, ranks_each, script);
+  }
+  static void play(const Command& command, Machine machines, Rank ranks_each,
+                   const std::function<void(Scene&)>& script) {
     for (std::uint64_t seed = 1; seed <= 10 && !testing::Test::HasFailure(); ++seed) {
       SCOPED_TRACE(fmt::format("{} machines of {} ranks, seed {}", machines, ranks_each, seed));
-      Scene scene(machines, ranks_each, seed);
+      Scene scene(command, machines, ranks_each, seed);
       Actor director;
       scene.timeline_.start(director, [&] {
         script(scene);
@@ -88,18 +97,23 @@ class Scene {
   void restart(Box& box, std::size_t position) {
     Process*& process = box.processes[position];
     if (process != nullptr) process->kill(false);
-    process = &processes_.emplace_back(
-        around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position], box.computer,
-        box.volume,
-        Briefing{box.launchers, {.witness = machines().count() > 1 ? "simulated://witness" : ""}});
+    process =
+        &processes_.emplace_back(around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position],
+                                 box.computer, box.volume, Briefing{box.launchers, command_});
   }
+  /// All must be switched off.
+  void shorten_list(Machine count) {
+    plan_.machines = Machines::in_blocks(names_of(count), plan_.exchange.placement.processes());
+  }
+  void set_secret(Digest trace) { network_.secret = trace; }
   static void empty_disk(Box& box) { *box.volume = {}; }
 
   std::function<void(Process&, Stage)> on_stage = [](Process&, Stage) {};
 
  private:
-  Scene(Machine machines, Rank ranks_each, std::uint64_t seed)
-      : timeline_(seed, stacks_, Detail::none),
+  Scene(Command command, Machine machines, Rank ranks_each, std::uint64_t seed)
+      : command_(std::move(command)),
+        timeline_(seed, stacks_, Detail::none),
         plan_{Machines::in_blocks(names_of(machines), machines * ranks_each),
               Routing::routed,
               {.placement = Placement::round_robin(model_.neurons, machines * ranks_each)},
@@ -127,6 +141,7 @@ class Scene {
     }
   }
 
+  Command command_;
   StackPool stacks_;
   Timeline timeline_;
   Model model_{

@@ -3,6 +3,7 @@
 
 #include "exchange/group/plan.hpp"
 #include "simulation/sleepers/scene.hpp"
+#include "support/known_bugs.hpp"
 
 // Killed processes run no destructors.
 extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
@@ -122,6 +123,378 @@ TEST(Sleeper, DoesNotTakePartThoughAnotherWakesWithIt) {
                 HasSubstr("taken over rank"));
     scene.launch(scene[0]);
     expect_successor_restores(scene, 5, second.saved);
+  });
+}
+
+void switch_all_off(Scene& scene) {
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) scene.switch_off(scene[machine]);
+  scene.wait(100ms);
+}
+
+void restart_with(Scene& scene, Digest secret, std::initializer_list<Machine> emptied = {}) {
+  switch_all_off(scene);
+  for (const Machine machine : emptied) Scene::empty_disk(scene[machine]);
+  scene.set_secret(secret);
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) scene.launch(scene[machine]);
+}
+
+void expect_demand_for_secret(Scene& scene) {
+  scene.wait(peer_timeout * 3 / 4);
+  EXPECT_EQ(scene[0].leader().started_in, 0);
+  EXPECT_THAT(scene[0].leader().failure, HasSubstr("needs a new secret"));
+}
+
+TEST(Sleeper, TakesNoStepBackBesideAnEmptyDiskThoughTheSecretIsTheSame) {
+  Scene::play_without_witness(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    const Box& sleeper = scene.replace(1);
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+    restart_with(scene, 2);
+    const Step saved = scene.advance();
+    scene.switch_off(scene[1]);
+    scene.set_secret(1);
+    reboot_neighbours(scene, 1);
+    scene.wake(sleeper);
+    expect_demand_for_secret(scene);
+    restart_with(scene, 3);
+    EXPECT_GE(scene.await_start(scene[0]), saved);
+  });
+}
+
+TEST(NewSecret, IsDemandedUnlessMostDisksStayAndNoEarlierOneWillDo) {
+  Scene::play_without_witness(4, 2, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 1, {0});
+    scene.advance();
+    restart_with(scene, 2);
+    const Step saved = scene.advance();
+    for (const Digest secret : {2, 1}) {
+      restart_with(scene, secret, {0, 2});
+      expect_demand_for_secret(scene);
+    }
+    restart_with(scene, 3);
+    EXPECT_GT(scene.advance(), saved);
+  });
+}
+
+TEST(NewSecret, IsDemandedOfAListThatLeavesOutMostDisks) {
+  Scene::play_without_witness(5, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    scene.shorten_list(2);
+    for (const Machine machine : {0, 1}) scene.launch(scene[machine]);
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsDemandedForACopyUnlessAllAreCopies) {
+  Scene::play_without_witness(2, 1, [](Scene& scene) {
+    for (const unsigned identity : {1, 2}) {
+      switch_all_off(scene);
+      scene[0].volume->identity = scene[1].volume->identity = identity;
+      restart_with(scene, 1);
+      scene.advance();
+    }
+    switch_all_off(scene);
+    scene[1].volume->identity = 3;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsDemandedForAnOldImageOfTheSameEpoch) {
+  Scene::play_without_witness(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    const Volume image = scene[1].volume->clone();
+    scene.advance();
+    switch_all_off(scene);
+    *scene[1].volume = image;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried) {
+  std::string failure;
+  Scene::play_without_witness(3, 1, [&](Scene& scene) {
+    const auto launch_as_of = [&](Duration time) {
+      for (const Machine machine : {0, 1, 2}) {
+        scene[machine].launchers[machine] = launcher_number(time);
+        scene.restart(scene[machine], 0);
+      }
+    };
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    std::vector<Volume> originals;
+    for (const Machine machine : {0, 1, 2}) {
+      originals.push_back(scene[machine].volume->clone());
+      scene[machine].volume->identity = 1;
+    }
+    // The trial saves nothing. Its launchers' numbers give it a later epoch than the run will have.
+    scene.on_stage = [](Process& process, Stage) { process.pauses += process.started_in != 0 ? 1 : 0; };
+    launch_as_of(24h);
+    scene.await_start(scene[2]);
+    scene.on_stage = [](Process&, Stage) {};
+    switch_all_off(scene);
+    const Volume tried = scene[2].volume->clone();
+    for (const Machine machine : {0, 1, 2}) *scene[machine].volume = originals[machine];
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    *scene[2].volume = tried;
+    scene[2].volume->identity = 2;
+    launch_as_of(48h);
+    scene.wait(peer_timeout * 3 / 4);
+    failure = scene[0].leader().failure;
+  });
+  SKIP_AS_OPEN_BUG(1056, failure, HasSubstr("kept only 0 of its 3 disks"));
+}
+
+bool has_mark(Scene& scene, Machine machine) {
+  const std::string end = fmt::format("epoch{}.running", scene[machine].leader().epoch);
+  const Inode::Pointer record = scene[machine].volume->find(Path(run_folder) / "record");
+  return record && std::ranges::any_of(record->durable_entries,
+                                       [&](const auto& entry) { return entry.first.ends_with(end); });
+}
+
+TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheFirstMarks) {
+  int splits = 0;
+  Scene::play_without_witness(2, 1, [&](Scene& scene) {
+    scene.advance();
+    restart_with(scene, 1);
+    while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+    splits += has_mark(scene, 0) != has_mark(scene, 1) ? 1 : 0;
+    restart_with(scene, 1);
+    scene.advance();
+  });
+  EXPECT_GT(splits, 0);
+}
+
+/// Starts two machines, and cuts their power at the first mark. Returns the one that has none, if any.
+std::optional<Machine> cut_between_marks(Scene& scene) {
+  restart_with(scene, 1);
+  while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+  const Machine last = has_mark(scene, 0) ? 1 : 0;
+  const bool is_split = !has_mark(scene, last);
+  switch_all_off(scene);
+  return is_split ? std::optional(last) : std::nullopt;
+}
+
+void advance_on_disks_that_show_copies(Scene& scene) {
+  switch_all_off(scene);
+  scene[0].volume->identity = scene[1].volume->identity = 1;
+  restart_with(scene, 1);
+  scene.advance();
+  switch_all_off(scene);
+}
+
+TEST(NewSecret, IsDemandedForACopyThatHasOnlyTheProbeOfTheLastEpoch) {
+  int splits = 0;
+  Scene::play_without_witness(2, 1, [&](Scene& scene) {
+    advance_on_disks_that_show_copies(scene);
+    const std::optional<Machine> unmarked = cut_between_marks(scene);
+    if (!unmarked) return;
+    ++splits;
+    scene[*unmarked].volume->identity = 2;
+    restart_with(scene, 1);
+    expect_demand_for_secret(scene);
+  });
+  EXPECT_GT(splits, 0);
+}
+
+TEST(NewSecret, IsNotDemandedOfAWholeCopyAfterAPowerLossBetweenItsFirstMarks) {
+  int demands = 0;
+  Scene::play_without_witness(2, 1, [&](Scene& scene) {
+    advance_on_disks_that_show_copies(scene);
+    scene[0].volume->identity = scene[1].volume->identity = 2;
+    if (!cut_between_marks(scene)) return;
+    restart_with(scene, 1);
+    while (scene[0].leader().failure.empty() && scene[0].leader().started_in == 0) scene.wait(1ms);
+    if (scene[0].leader().failure.empty()) return;
+    expect_demand_for_secret(scene);
+    ++demands;
+  });
+  EXPECT_EQ(demands, 0);
+}
+
+TEST(NewSecret, IsDemandedOfOneThatDiedInTheRecoveryOfAnothersSuccessor) {
+  int splits = 0, starts = 0;
+  Scene::play_without_witness(3, 1, [&](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    const Volume replaced = scene[2].volume->clone();
+    restart_with(scene, 1, {2});
+    while (!has_mark(scene, 0) && !has_mark(scene, 2)) scene.wait(10us);
+    if (has_mark(scene, 1)) return;
+    ++splits;
+    switch_all_off(scene);
+    const Volume unmarked = scene[1].volume->clone();
+    restart_with(scene, 1, {1});
+    scene.advance();
+    switch_all_off(scene);
+    *scene[1].volume = unmarked;
+    *scene[2].volume = replaced;
+    restart_with(scene, 1, {0});
+    while (scene[0].leader().failure.empty() &&
+           scene[0].volume->files_in(Path(run_folder) / "record").empty())
+      scene.wait(10us);
+    if (scene[0].leader().failure.empty()) {
+      ++starts;  // It takes in the old record.
+    } else {
+      expect_demand_for_secret(scene);
+    }
+  });
+  ASSERT_GT(splits, 0);
+  EXPECT_EQ(starts, 0);
+}
+
+Inode& record_of(Scene& scene, Machine machine) {
+  return *scene[machine].volume->find(Path(run_folder) / "record");
+}
+
+/// The durable marks and notes of meetings of the machines' epochs.
+std::vector<std::string> traces_of_start(Scene& scene) {
+  std::vector<std::string> names;
+  for (Machine machine = 0; machine < scene.machines().count(); ++machine) {
+    const Epoch epoch = scene[machine].leader().epoch;
+    if (epoch == 0 || !scene[machine].volume->find(Path(run_folder) / "record")) continue;
+    for (const auto& [name, inode] : record_of(scene, machine).durable_entries) {
+      const auto note = checkpoint::MeetingNote::parse(name);
+      const auto mark = checkpoint::Mark::parse(name);
+      if ((note && note->epoch == epoch) || (mark && mark->epoch == epoch)) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+/// Cuts the power of a start once its traces have changed so often. Each machine changes them three times.
+void cut_after(Scene& scene, unsigned changes) {
+  for (; changes > 0; --changes) {
+    const std::vector<std::string> before = traces_of_start(scene);
+    while (traces_of_start(scene) == before) scene.wait(10us);
+  }
+  switch_all_off(scene);
+}
+
+/// Whether the start that is under way gets through its recovery.
+bool is_admitted(Scene& scene) {
+  const Process& leader = scene[0].leader();
+  while (leader.failure.empty() && leader.started_in == 0) scene.wait(1ms);
+  if (leader.started_in == 0) {
+    EXPECT_THAT(leader.failure, HasSubstr("needs a new secret"));
+  }
+  return leader.started_in != 0;
+}
+
+TEST(NewSecret, IsNotDemandedAfterPowerLossesAnywhereInTheStartsOfAWholeCopy) {
+  for (unsigned changes = 1; changes < 6; ++changes) {
+    Scene::play_without_witness(2, 1, [changes](Scene& scene) {
+      advance_on_disks_that_show_copies(scene);
+      scene[0].volume->identity = scene[1].volume->identity = 2;
+      for (const unsigned each : {changes, 5U, changes}) {
+        restart_with(scene, 1);
+        cut_after(scene, each);
+      }
+      restart_with(scene, 1);
+      EXPECT_TRUE(is_admitted(scene));
+      for (const Machine machine : {0, 1}) {
+        const auto is_note = [](const auto& entry) { return entry.first.starts_with("meeting"); };
+        EXPECT_EQ(std::ranges::count_if(record_of(scene, machine).entries, is_note), 1);
+      }
+    });
+  }
+}
+
+TEST(NewSecret, IsNotDemandedForALostDiskOfThreeAfterAPowerLossAnywhereInAStart) {
+  for (unsigned changes = 1; changes < 9; ++changes) {
+    Scene::play_without_witness(3, 1, [changes](Scene& scene) {
+      for (const Machine lost : {0, 1, 2}) {
+        restart_with(scene, 1);
+        cut_after(scene, changes);
+        restart_with(scene, 1, {lost});
+        ASSERT_TRUE(is_admitted(scene));
+      }
+    });
+  }
+}
+
+TEST(NewSecret, IsDemandedOfSuccessorsOrElseOfTheReplacedWhereverAStartBrokeOff) {
+  int successions = 0;
+  for (unsigned changes = 1; changes < 9; ++changes) {
+    Scene::play_without_witness(3, 1, [&](Scene& scene) {
+      restart_with(scene, 1);
+      scene.advance();
+      switch_all_off(scene);
+      const Volume first = scene[2].volume->clone();
+      restart_with(scene, 1, {2});
+      cut_after(scene, changes);
+      const Volume second = scene[1].volume->clone();
+      restart_with(scene, 1, {1});
+      if (!is_admitted(scene)) return;
+      ++successions;
+      switch_all_off(scene);
+      *scene[1].volume = second;
+      *scene[2].volume = first;
+      restart_with(scene, 1, {0});
+      EXPECT_FALSE(is_admitted(scene));
+    });
+  }
+  EXPECT_GT(successions, 0);
+}
+
+TEST(NewSecret, IsUsedUpBySuccessorsThoughTheDiskThatStaysHasNoMarkWithIt) {
+  int splits = 0;
+  Scene::play_without_witness(3, 1, [&](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 2, {1, 2});
+    while (!has_mark(scene, 1) && !has_mark(scene, 2)) scene.wait(10us);
+    if (has_mark(scene, 0)) return;
+    ++splits;
+    restart_with(scene, 2, {1, 2});
+    ASSERT_FALSE(is_admitted(scene));
+    restart_with(scene, 3);
+    EXPECT_TRUE(is_admitted(scene));
+  });
+  EXPECT_GT(splits, 0);
+}
+
+TEST(NewSecret, IsDemandedBesideADiskWhoseMarkIsLost) {
+  Scene::play_without_witness(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    switch_all_off(scene);
+    for (const Path& file : scene[0].volume->files_in(Path(run_folder) / "record")) {
+      if (checkpoint::Mark::parse(file.filename().native())) scene[0].volume->remove(file);
+    }
+    restart_with(scene, 1, {1});
+    expect_demand_for_secret(scene);
+  });
+}
+
+TEST(NewSecret, IsNotDemandedAfterAPowerLossBetweenTheMarksOfAReleaseThatNotedNoMeetings) {
+  Scene::play_without_witness(2, 1, [](Scene& scene) {
+    restart_with(scene, 1);
+    scene.advance();
+    restart_with(scene, 1);
+    while (!has_mark(scene, 0) && !has_mark(scene, 1)) scene.wait(10us);
+    for (const Machine machine : {0, 1})
+      scene[machine].volume->find(Path(run_folder) / "checkpoints")->sync();  // as that did for its probe
+    switch_all_off(scene);
+    for (const Machine machine : {0, 1}) {
+      for (const Path& file : scene[machine].volume->files_in(Path(run_folder) / "record")) {
+        if (file.extension() == ".joined") scene[machine].volume->remove(file);
+      }
+    }
+    restart_with(scene, 1);
+    EXPECT_TRUE(is_admitted(scene));
   });
 }
 
@@ -268,6 +641,21 @@ TEST(Survivor, GoesOnBesideAnEmptyDisk) {
       scene.reboot(scene[1]);
       scene.await_start(scene[1]);
       EXPECT_EQ(scene[1].leader().notices, "");
+    });
+  }
+}
+
+TEST(Survivor, GoesOnBesideAnEmptyDiskAndDoubtsOnlyIfNoOtherDiskAgrees) {
+  for (const Machine machines : {2, 3}) {
+    Scene::play_without_witness(machines, 2, [machines](Scene& scene) {
+      const Step saved = scene.advance();
+      reboot_neighbours(scene, 0);
+      EXPECT_GE(scene.await_start(scene[1]), saved);
+      const auto doubts = testing::Matches(HasSubstr("only the disk of m0 knows how far the run was saved"));
+      EXPECT_EQ(doubts(scene[1].leader().notices), machines == 2);
+      scene.reboot(scene[1]);
+      scene.await_start(scene[1]);
+      EXPECT_FALSE(doubts(scene[1].leader().notices));
     });
   }
 }
