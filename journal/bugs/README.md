@@ -9,17 +9,16 @@ Older files say *host* both for a machine and for an application of the library.
 
 | Part | Open | Mended |
 | --- | ---: | ---: |
-| [Branches](#branches) | 0 | 80 |
+| [Branches](#branches) | 0 | 86 |
 | [Checkpoints and folders](#checkpoints-and-folders) | 3 | 115 |
 | [Disk space](#disk-space) | 3 | 20 |
 | [Earlier releases](#earlier-releases) | 0 | 53 |
-| [Edge files](#edge-files) | 0 | 42 |
+| [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 2 | 30 |
-| [PyNEST scripts](#pynest-scripts) | 1 | 208 |
-| [Reading results](#reading-results) | 1 | 43 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 9 | 88 |
+| [PyNEST scripts](#pynest-scripts) | 2 | 213 |
+| [Reading results](#reading-results) | 1 | 44 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 11 | 102 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -108,6 +107,12 @@ Older files say *host* both for a machine and for an application of the library.
 - [1283](1283-a-twin-that-pins-its-stream-is-refused.md) a twin that gives its old position as `stream` is refused
 - [1301](1301-a-branch-drops-its-origins-stream.md) a branch dropped its origin's `stream`
 - [1302](1302-a-removed-stimulus-comes-back.md) a stimulus that the origin had removed came back
+- [1412](1412-a-branch-from-old-disks.md) a branch from old disks began at their step in silence
+- [1422](1422-a-branch-by-name-ignores-a-stream.md) a branch that draws by name ignored a stream
+- [1423](1423-an-ancestors-copy-undoes-a-set.md) an ancestor's copy undid a --set
+- [1424](1424-an-unedited-copy-cannot-be-branched.md) an unedited copy could not be branched
+- [1426](1426-the-first-file-brings-a-stimulus-back.md) the first file brought a removed stimulus back
+- [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
 
 ## Checkpoints and folders
 
@@ -356,6 +361,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [1303](1303-a-row-of-units-is-skipped.md) a row of units was skipped
 - [1306](1306-sonatas-columns-are-ignored.md) SONATA's `model_template` and `nsyns` were ignored
 - [1314](1314-blanks-and-a-type-column.md) an edge file with blanks and a type column was called ambiguous
+- [1420](1420-a-column-of-signs-is-ignored.md) a column of signs was ignored
+- [1421](1421-units-before-a-second-header.md) a second header dropped the units above it
+- [1481](1481-a-later-header-drops-units.md) a line above the header lost its units
+- [1482](1482-punctuation-in-a-unit-is-dropped.md) signs in a title were dropped
 
 ## Forecasts and memory
 
@@ -431,44 +440,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
 
-## Not yet sorted
-
-- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
-- [1425](1425-another-seed-keeps-listed-draws.md) **Open:** another seed kept a script's listed draws
-- [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
-- [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
-- [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
-- [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
-- [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
-- [1404](1404-the-watch-outlasts-a-short-timeout.md) a short `--progress-timeout` kept a crashed run from other machines
-- [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
-- [1406](1406-a-script-evicts-without-a-witness.md) a script evicts without a witness, and `resume` refuses its run
-- [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
-- [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
-- [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
-- [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
-- [1412](1412-a-branch-from-old-disks.md) a branch from old disks began at their step in silence
-- [1420](1420-a-column-of-signs-is-ignored.md) a column of signs was ignored
-- [1421](1421-units-before-a-second-header.md) a second header dropped the units above it
-- [1422](1422-a-branch-by-name-ignores-a-stream.md) a branch that draws by name ignored a stream
-- [1423](1423-an-ancestors-copy-undoes-a-set.md) an ancestor's copy undid a --set
-- [1424](1424-an-unedited-copy-cannot-be-branched.md) an unedited copy could not be branched
-- [1426](1426-the-first-file-brings-a-stimulus-back.md) the first file brought a removed stimulus back
-- [1460](1460-sign-of-zero-in-stdp-nn-symm.md) a weight of -0.0 was refused under a negative `Wmax`
-- [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
-- [1462](1462-false-claims-about-nest.md) three false claims about NEST
-- [1480](1480-removing-listed-draws-mixes-seeds.md) the advice to remove `[listed_draws]` mixed two seeds
-- [1481](1481-a-later-header-drops-units.md) a line above the header lost its units
-- [1482](1482-punctuation-in-a-unit-is-dropped.md) signs in a title were dropped
-- [1483](1483-a-position-is-taken-for-a-name.md) a selection of weights was not the one that was asked for
-- [1484](1484-another-seed-keeps-read-counts.md) another seed kept what a script had made from a random count
-- [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
-- [1501](1501-a-crash-in-a-save-hides-a-missing-disk.md) after a crash in a save, a damaged mark still hid a missing disk
-- [1502](1502-a-condemned-save-is-marked.md) a recovery gives up a save that a woken machine has just marked
-
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
+- [1425](1425-another-seed-keeps-listed-draws.md) **Open:** another seed kept a script's listed draws
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -677,6 +652,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [1307](1307-min-delay-before-the-resolution.md) `min_delay` before a finer `resolution` differed from NEST's
 - [1310](1310-jobs-ask-slurm-without-bound.md) a job's requests to Slurm grew with its size and length
 - [1315](1315-update-time-limit-is-refused.md) `update_time_limit` was refused
+- [1406](1406-a-script-evicts-without-a-witness.md) a script evicts without a witness, and `resume` refuses its run
+- [1460](1460-sign-of-zero-in-stdp-nn-symm.md) a weight of -0.0 was refused under a negative `Wmax`
+- [1462](1462-false-claims-about-nest.md) three false claims about NEST
+- [1480](1480-removing-listed-draws-mixes-seeds.md) the advice to remove `[listed_draws]` mixed two seeds
+- [1484](1484-another-seed-keeps-read-counts.md) another seed kept what a script had made from a random count
 
 ## Reading results
 
@@ -724,6 +704,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1311](1311-weights-of-a-live-run-fail-on-nfs.md) on NFS, `weights` failed on a live run
 - [1440](1440-a-reader-stops-a-run-in-its-budget.md) `weights` stopped a live run in its planned budget
 - [1443](1443-a-cancelled-reader-leaves-a-checkpoint.md) a cancelled reader left a checkpoint behind for good
+- [1483](1483-a-position-is-taken-for-a-name.md) a selection of weights was not the one that was asked for
 
 ## Replaced machines and backups
 
@@ -736,6 +717,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [1255](1255-a-late-trial-ends-the-waiting-machines.md) **Open:** a backup that was tried while the run went on ends the machines that wait
 - [1293](1293-a-killed-latecomer-takes-a-trials-options.md) **Open:** a latecomer that is killed and resumed takes a gathered trial's options
 - [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) **Open:** a machine that is killed and resumed within a start bars a gathered folder
+- [1383](1383-sleeper-removes-a-former-layout.md) **Open:** a woken recovery removes the layout that its successor has gone back to
+- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -820,10 +803,24 @@ Older files say *host* both for a machine and for an application of the library.
 - [1252](1252-a-refused-duration-stays-on-a-new-disk.md) a refused duration stayed on a new disk with a gathered folder
 - [1256](1256-run-resume-ignores-a-gathered-folder-without-run-json.md) `run --resume` ignored a gathered folder whose `run.json` was damaged
 - [1292](1292-a-shared-new-disk-meets-bug-1255.md) a trial on a shared new disk ends the machines that wait
+- [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
+- [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
 - [1380](1380-sleeper-removes-an-adopted-save.md) a woken recovery removes a save that its successor has reported
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
-- [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
+- [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
+- [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
+- [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
+- [1404](1404-the-watch-outlasts-a-short-timeout.md) a short `--progress-timeout` kept a crashed run from other machines
+- [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
+- [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
+- [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
+- [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
+- [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
+- [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
+- [1501](1501-a-crash-in-a-save-hides-a-missing-disk.md) after a crash in a save, a damaged mark still hid a missing disk
+- [1502](1502-a-condemned-save-is-marked.md) a recovery gives up a save that a woken machine has just marked
+- [1503](1503-an-old-witness-returns.md) an old witness that came back outvoted its mirror
 
 ## Slurm and MPI
 
