@@ -2,8 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <regex>
 #include <sstream>
+// Under the address sanitizer, GCC 12 warns falsely about this header.
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
+#include <regex>
+#pragma GCC diagnostic pop
 
 #include "spikemux/errors.hpp"
 
