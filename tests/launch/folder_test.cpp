@@ -11,6 +11,8 @@
 #include "checkpoint/epoch/mark.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/guards/folder_lock.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
+#include "launch/folder/guards/links.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/secret.hpp"
 
@@ -19,6 +21,17 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+TEST(GuardedDisk, LeavesANewFolderToTheOtherRanksIfItsCheckOnlyFails) {
+  const TestFolder folder;
+  int checks = 0;
+  const auto disk = make_guarded_disk(folder.path(), [&] {
+    if (++checks == 2) throw DiskError("Stale file handle");
+    if (checks == 4) throw Misplaced("another command has the folder");
+  });
+  for (const char* name : {"stays", "goes"}) EXPECT_THROW(disk->make_folder(folder.path() / name), DiskError);
+  EXPECT_THAT(disk->list(folder.path()), ElementsAre("stays"));
+}
 
 TEST(FolderLock, LetsInEachMemberOfOneCommandOnce) {
   const TestFolder folder;

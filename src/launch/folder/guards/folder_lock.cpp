@@ -78,8 +78,8 @@ Descriptor open_lock_file(const Path& folder) try {
   throw InputError(failure.what());
 }
 
-DiskError overtaken(const Path& folder) {
-  return DiskError(
+Misplaced overtaken(const Path& folder) {
+  return Misplaced(
       fmt::format("this process has lost its lock of {}, and a later one has taken its place; it writes "
                   "nothing more there",
                   folder.string()));
@@ -235,7 +235,7 @@ void FolderLock::check_folder() const {
     if (tenure_ && tenure_->has_passed_on()) throw overtaken(folder_);
     return;
   }
-  throw DiskError(fmt::format(
+  throw Misplaced(fmt::format(
       "{}, or its lock, was moved or removed while the run went on; nothing more is written under that name",
       folder_.string()));
 }

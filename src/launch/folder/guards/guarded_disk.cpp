@@ -66,8 +66,10 @@ class GuardedDisk final : public Disk {
     require_no_link(folder_, path.parent_path());
   }
 
-  void undo_if_misplaced(const Path& made) const try { check(made); } catch (const DiskError&) {
-    if (!disk_->is_folder(made) || disk_->list(made).empty()) disk_->remove(made);
+  void undo_if_misplaced(const Path& made) const try { check(made); } catch (const DiskError& error) {
+    // If the check has only failed, another rank may be about to write in a new folder.
+    const bool is_shown = dynamic_cast<const Misplaced*>(&error) != nullptr;
+    if (!disk_->is_folder(made) || (is_shown && disk_->list(made).empty())) disk_->remove(made);
     throw;
   }
 

@@ -88,7 +88,7 @@ void require_no_link(const Path& folder, const Path& path) {
   for (const Path& name : path.lexically_relative(folder)) {
     if (name == "." || name == "..") return;
     if (!disk->leads_elsewhere(inside /= name)) continue;
-    throw DiskError(
+    throw Misplaced(
         fmt::format("{} has become a link or a mount; nothing is written through it", inside.string()));
   }
 }

@@ -6,11 +6,16 @@
 
 namespace spikemux::launch {
 
+/// A path no longer leads into this process's folder. Any other DiskError leaves that open.
+struct Misplaced : DiskError {
+  using DiskError::DiskError;
+};
+
 /// Before a command changes the folder. Throws InputError, with the command that mends it, if one of the
 /// run's files or folders is a link.
 void refuse_links(const Path& folder);
 
-/// While a command works. Throws DiskError if `path`, or a folder between it and the run's, has become one.
+/// While a command works. Throws Misplaced if `path`, or a folder between it and the run's, has become one.
 void require_no_link(const Path& folder, const Path& path);
 
 /// For readers, which follow links. Throws InputError if it is a link that leads nowhere.
