@@ -17,6 +17,8 @@ Random values, connections and positions that the script reads count too, since 
 | Only refuse | Most small scripts would lose `--seed`. |
 | Choose between list and distribution when a run copies the model | Another seed for that copy would keep the list. |
 
-Models that 0.8.2 wrote do not show which lists were drawn, and must be written again. Nor does the `model.toml` of a kept run, and nothing shows what a script draws with NumPy itself.
+Models that 0.8.2 wrote do not show which lists were drawn, and must be written again. Nothing shows what a script draws with NumPy itself.
+
+The `model.toml` of a kept run has no laws, only `[listed_draws]`, with the lines up to its first `Simulate`.
 
 **Test.** `tests/python/test_nest_seeds.py`.

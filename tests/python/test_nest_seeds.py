@@ -152,3 +152,12 @@ def test_another_seed_is_refused_if_the_script_drew_before_a_reset(tmp_path):
     run_text(script, "--write-model", "m.toml", folder=tmp_path)
     with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:1; "):
         spikemux.plan(tmp_path / "m.toml", seed=1)
+
+
+def test_the_model_of_a_kept_run_refuses_another_seed_if_it_lists_draws(tmp_path):
+    run_text(FEW.replace("MORE", ""), "--out", "kept", folder=tmp_path)
+    kept = tmp_path / "kept/run-1"
+    again = spikemux.run(kept / "model/model.toml", tmp_path / "again", seed=7, progress=False)
+    assert spikemux.compare(kept, again.folder)
+    with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:3, \w+\.py:4; "):
+        spikemux.plan(kept / "model/model.toml", seed=1)

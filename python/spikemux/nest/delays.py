@@ -32,7 +32,7 @@ class DelayRange:
 
     def shown_ms(self, steps: int) -> float:
         """An extreme that the script reads."""
-        if self._rests_on_draws and self._settings.listed_draws:
+        if self._rests_on_draws:
             self._settings.listed_draws.note()
         return self._settings.nest_ms(steps)
 

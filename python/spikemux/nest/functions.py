@@ -59,9 +59,8 @@ def ResetKernel() -> None:
     if old.writer is not None and old.settings.step > 0:
         raise ResultsNeeded
     listed = start(old.options, old.settings.values).settings.listed_draws
-    if listed and old.settings.listed_draws:  # The script may still hold what it drew.
-        for line in old.settings.listed_draws.lines():
-            listed.note(line)
+    for line in old.settings.listed_draws.lines():  # The script may still hold what it drew.
+        listed.note(line)
 
 
 def SetKernelStatus(params: Mapping[str, Any]) -> None:

@@ -228,6 +228,9 @@ class Kernel:
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         document = self._description.document_for(first_step, last_step, self.passed_step, pending)
         state = self.new_state.edit()
+        for each in self.nodes.populations:
+            if each.layer and each.layer.is_pinned:
+                self.settings.listed_draws.note(next(iter(each.lines)))
         if self._live:
             return self._live.advance(document, state, last_step, self._slice_steps, pending)
         assert self.writer is not None

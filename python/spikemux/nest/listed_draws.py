@@ -1,4 +1,4 @@
-"""Random values that a written model lists, and that another seed of it must not keep in silence."""
+"""Random values that a model lists, and that another seed of it must not keep in silence."""
 
 from __future__ import annotations
 
@@ -19,6 +19,7 @@ class ListedDraws:
     """Knows the law of some lists. For all other draws, it knows the script's lines."""
 
     def __init__(self) -> None:
+        self.takes_laws = False  # Only a written model has them.
         self._lines: dict[str, None] = {}
         self._laws: dict[tuple[str, str, bytes], Callable[[], Any]] = {}
         self._watched: tuple[np.random.Generator, Any, str] | None = None
@@ -45,7 +46,7 @@ class ListedDraws:
 
     def note_use(self, population: str, key: str, values: Any) -> None:
         """The script reads such values, or replaces some."""
-        if self._law_of(population, key, values):
+        if self._laws and self._law_of(population, key, values):
             self.note()
 
     def lines(self) -> list[str]:

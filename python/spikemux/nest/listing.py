@@ -54,7 +54,7 @@ class Listing:
     def _note_use(self, link: Link) -> None:
         has_draws = link.rule is not None and link.pairing == "random"
         is_random = any(isinstance(each, Parameter) and each.is_random for each in link.values.values())
-        if self._settings.listed_draws and (has_draws or is_random):
+        if has_draws or is_random:
             self._settings.listed_draws.note()
 
     def listed_for_bounds(self, link: Link) -> Link:
@@ -87,7 +87,7 @@ class Listing:
     def total(self, links: Iterable[Link]) -> int:
         """The sum of their counts. The program draws the rules together, and their positions only once."""
         left, total = dict.fromkeys(links), 0
-        if self._settings.listed_draws and any(map(has_random_count, left)):
+        if any(map(has_random_count, left)):
             self._settings.listed_draws.note()
         for counted, connections in self._totals.items():
             if counted <= left.keys():

@@ -76,6 +76,7 @@ class LiveRun:
         self._settings = settings
         self._first: Table = {}  # The model of the first Simulate ...
         self._latest: Table = {}  # ... and of the last.
+        self._listed_draws: Table | None = None  # Of the first.
         self._slice_steps = 1
         self._transcript: Transcript | None = None
         self._arrivals: Arrivals | None = None
@@ -96,6 +97,7 @@ class LiveRun:
         if now == 0:  # An earlier Simulate may have failed.
             self._is_in_step, self._transcript = False, Transcript()
             self._first, self._latest, self._slice_steps = document, document, slice_steps
+            self._listed_draws = self._settings.listed_draws.table(document["simulation"]["seed"])
         requests, replies = self._send_after_edit(document, state, [advance(last_step)], is_whole=True)
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         arrivals = Arrivals(replies, document["recorder"], earlier)
@@ -303,6 +305,7 @@ class LiveRun:
         model = Model()
         nodes = self._script.nodes
         model.document = with_nest_ids(with_stimulus_tables(self._first, self._settings), nodes)
+        model.document["listed_draws"] = self._listed_draws
         self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
         number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"

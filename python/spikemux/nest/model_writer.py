@@ -7,7 +7,6 @@ from pathlib import Path
 from ..model import Model
 from ..runs import plan
 from .further_models import mark_as_written, refuse_users_file
-from .listed_draws import ListedDraws
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
 from .settings import Settings
@@ -23,7 +22,8 @@ class ModelWriter:
     def __init__(self, file: Path, nodes: Nodes, settings: Settings) -> None:
         self._first_file = file
         self._settings = settings
-        self._listed = settings.listed_draws = ListedDraws()
+        self._listed = settings.listed_draws
+        self._listed.takes_laws = True
         self._was_listed = False
         self._nodes = nodes
         self._files = ModelFiles(nodes)
@@ -44,9 +44,6 @@ class ModelWriter:
         _extend(stages, stage, len(stages) - 1)
         if keeps_other_spikes(stage.document, stages[0].document):
             stages, settled = [keeping_spikes_like(stage.document, each) for each in stages], 0
-        for each in self._nodes.populations:
-            if each.layer and each.layer.is_pinned:
-                self._listed.note(next(iter(each.lines)))
         is_listed = bool(self._listed.lines())
         if is_listed != self._was_listed:  # The first file must refuse a seed that a later one would.
             settled = 0

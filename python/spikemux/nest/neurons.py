@@ -66,7 +66,7 @@ class Neurons:
                     value = value.with_law(value.law or expression_law(value.text))
                 if value.law and is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE):
                     value = value.with_draws(settings.draws("value", self.first_id))
-                elif is_whole and value.is_random and settings.listed_draws:
+                elif is_whole and value.is_random and settings.listed_draws.takes_laws:
                     value = self._drawn_beside_law(key, value, settings)
                 else:
                     value = value.draw(settings.rng, len(offsets))
@@ -82,7 +82,6 @@ class Neurons:
     def _drawn_beside_law(self, key: str, value: Parameter, settings: Settings) -> NDArray[Any]:
         """The same values as ever, for a written model. Under another seed, the program draws them."""
         listed, seeding = settings.listed_draws, settings.seeding
-        assert listed is not None
         listed.stop_watching()
         values = value.draw(seeding.rng, self.size)
         law = value.law or expression_law(value.text)
@@ -98,9 +97,9 @@ class Neurons:
         return values
 
     def _note_use(self, key: str, settings: Settings) -> None:
-        if settings.listed_draws and isinstance(self.values[key], Parameter):
+        if isinstance(self.values[key], Parameter):
             settings.listed_draws.note()
-        elif settings.listed_draws:
+        else:
             settings.listed_draws.note_use(self.name, key, self.values[key])
 
     def _check_demands(self, offsets: NDArray[Any], changed: Table, lists: Lists) -> None:

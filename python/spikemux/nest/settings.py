@@ -92,7 +92,7 @@ class Settings:
         self.values: Table = _ALL | {key: (before_reset or _ALL)[key] for key in _LASTING}
         self.step = 0  # The last one that was simulated.
         self.seeding = Seeding(_USED["rng_seed"])
-        self.listed_draws: ListedDraws | None = None  # Only if the model is written.
+        self.listed_draws = ListedDraws()
         self._model_seed: int | None = None
         self._delay_limits: tuple[int, int] | None = None
         given = {key: os.environ[name] for key, name in _VARIABLES.items() if name in os.environ}
@@ -158,8 +158,7 @@ class Settings:
     @property
     def rng(self) -> np.random.Generator:
         """For the draws that NumPy makes."""
-        if self.listed_draws:
-            self.listed_draws.watch(self.seeding.rng)
+        self.listed_draws.watch(self.seeding.rng)
         return self.seeding.rng
 
     @property
