@@ -196,19 +196,26 @@ TEST_F(Retention, AMoveThatWasKilledWhileLoadingMayBeTakenBackInTheStatedRoom) {
   EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
 }
 
+// If a witness has named the rewriting, that stays too, even once it cannot be used.
 TEST_F(Retention, ARewritingThatLacksACopyDoesNotDisplaceItsSource) {
-  finish(4, 2, 40);
-  crash_in_the_load(2, 2, 60);
-  for (const Path& each : checkpoints(1)) {
-    if (each.filename().string().find("parts2") != std::string::npos) fs::remove(each / "copy0.state");
+  for (const bool is_named : {true, false}) {
+    SCOPED_TRACE(is_named);
+    if (!is_named) do_without_witness();
+    folder_of = [=](Machine machine) { return is_named ? machine : 10 + machine; };
+    finish(4, 2, 40);
+    crash_in_the_load(2, 2, 60);
+    for (const Path& each : checkpoints(1)) {
+      if (each.filename().string().find("parts2") != std::string::npos) fs::remove(each / "copy0.state");
+    }
+    before_disk = [](std::string_view, const Path& path) {
+      if (path.stem().extension() == ".state") throw Fault("killed");
+    };
+    EXPECT_THAT(run_all(3, 2, 60)[0].error, testing::HasSubstr("killed"));
+    fs::remove_all(folder(0));
+    allow_room_for(is_named ? 4 : 3);
+    EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
+    EXPECT_THAT(kept_steps(1), ElementsAre(40, 60));
   }
-  before_disk = [](std::string_view, const Path& path) {
-    if (path.stem().extension() == ".state") throw Fault("killed");
-  };
-  EXPECT_THAT(run_all(3, 2, 60)[0].error, testing::HasSubstr("killed"));
-  fs::remove_all(folder(0));
-  allow_room_for(3);
-  EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
 }
 
 // Without a witness, the saver may yet wake and mark it, and the first recovery may yet wake and remove it.

@@ -34,9 +34,11 @@ add_test(NAME simulation.TrustsAMendedLink COMMAND fault_simulation --first 1000
 add_test(NAME simulation.OutlivesABadSectorInASentCopy COMMAND fault_simulation --first 1000500198 --count 1)
 add_test(NAME simulation.OutlivesABadSectorInASentPart COMMAND fault_simulation --first 1000503432 --count 1)
 add_test(NAME simulation.HistoriesLoseNoReportedStep COMMAND fault_simulation --first 2000000000 --count ${seeds})
+math(EXPR plots "${seeds} / 3")
+add_test(NAME simulation.RewritingsLoseNoReportedStep COMMAND fault_simulation --first 3000000000 --count ${plots})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
-                     simulation.HistoriesLoseNoReportedStep
+                     simulation.HistoriesLoseNoReportedStep simulation.RewritingsLoseNoReportedStep
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

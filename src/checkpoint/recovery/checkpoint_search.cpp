@@ -62,7 +62,14 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   const auto may_vanish = [&](const CheckpointId& id) {
     return id.epoch < unfinished && std::pair(id.epoch, id.step) > std::pair(mark.epoch, saved);
   };
+  const auto is_unnamed_rewriting = [&](const CheckpointId& id) {
+    return id.step == saved && id.epoch > mark.epoch;
+  };
+  const auto is_abandoned = [&](const CheckpointId& id) {
+    return is_unnamed_rewriting(id) && is_last_save(context, mark);
+  };
   const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
+    if (choice.id && is_abandoned(*choice.id)) choice.condemned.push_back(*choice.id);
     choice.id = id;
     choice.parts = std::move(parts);
     choice.replay = std::move(replay);
@@ -70,13 +77,18 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     const bool is_superseded = std::ranges::any_of(all, [&](const CheckpointId& other) {
       return other.step == id.step && other.epoch > id.epoch && other.epoch <= mark.epoch;
     });
+    choice.stands_in = is_superseded || is_unnamed_rewriting(id);
     if (is_superseded || may_vanish(id)) choice.parts.in_place = false;
     if (is_superseded || (may_vanish(id) && choice.parts.anchor > saved))
       choice.replay.has_safe_anchor = false;
   };
+  // An interrupted rewriting may lack copies that the checkpoint which it came from has. That one must stay
+  // anyway, so it takes less room to start from it than to store the rewriting anew.
+  const auto is_final = [&] {
+    return choice.parts.is_safe && !(choice.is_stored_anew() && is_abandoned(*choice.id));
+  };
   for (const CheckpointId& id : all) {
-    // An interrupted rewriting may lack copies that the checkpoint which it came from has.
-    if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
+    if (choice.id && (is_final() || id.step < choice.step())) break;
     if (id.step < context.origin_step()) continue;
     if (condemns && may_vanish(id)) {
       choice.condemned.push_back(id);

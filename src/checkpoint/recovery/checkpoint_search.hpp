@@ -21,8 +21,10 @@ struct CheckpointChoice {
   std::vector<IncompleteCheckpoint> incomplete = {};  ///< Of those that are newer.
   std::vector<CheckpointId> condemned = {};  ///< Unsaved ones that an earlier recovery may yet remove.
   bool doubts_later_record = false;          ///< It does not fit a newer checkpoint, or the summary.
+  bool stands_in = false;  ///< The witness or the mark names another checkpoint of its step.
 
   Step step() const { return id ? id->step : 0; }
+  bool is_stored_anew() const { return !parts.in_place || !replay.has_safe_anchor; }
 };
 
 /// What the folders hold.

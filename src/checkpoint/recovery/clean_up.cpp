@@ -21,7 +21,9 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
   // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
   // would make four. So too with two bases.
-  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
+  if (!choice.id || !choice.is_stored_anew()) return;
+  // The named one stays until another is named. Other recoveries rely on it, whether this one can or not.
+  if (choice.stands_in) return;
   // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
   if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,

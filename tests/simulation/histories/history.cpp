@@ -5,6 +5,8 @@
 namespace spikemux::simulation {
 namespace {
 
+constexpr std::uint64_t first_seed_of_rewritings = 3'000'000'000;
+
 class History {
  public:
   History(Timeline& timeline, Site& site) : timeline_(timeline), chance_(timeline.chance()), site_(site) {
@@ -251,6 +253,8 @@ Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail) {
   constexpr std::array plots{
       break_off_moves,  part_two_scripts,           wake_on_the_same_disks, lack_disks_without_a_witness,
       lose_a_move_back, finish_an_interrupted_save, remove_a_former_layout, lack_disks_without_a_witness};
+  constexpr std::array rewritings{wake_in_a_rewriting, remove_the_source_of_a_rewriting};
+  if (seed >= first_seed_of_rewritings) return site.play([&] { rewritings[seed % 2](timeline, site); });
   if (seed % 8 >= 4) return site.play([&] { plots[seed % 4 + seed % 16 / 8 * 4](timeline, site); });
   History history(timeline, site);
   return site.play([&] { history.plot(); });

@@ -5,7 +5,8 @@
 
 namespace spikemux::simulation {
 
-/// Half of the seeds are drawn freely, and the others follow the plots of plots.hpp.
+/// Half of the seeds are drawn freely, and the others follow the plots of plots.hpp. From seed 3,000,000,000
+/// on, all follow those in which a step is stored anew twice.
 Outcome play_history(std::uint64_t seed, StackPool& stacks, Detail detail);
 
 }  // namespace spikemux::simulation

@@ -18,6 +18,11 @@ void finish_an_interrupted_save(Timeline& timeline, Site& site);
 /// One job stores a step anew on more disks, and sleeps before it removes the old files. The next goes back
 /// to those.
 void remove_a_former_layout(Timeline& timeline, Site& site);
+/// Likewise, but the sleeper wakes while the next is storing the step anew, and that never finishes.
+void wake_in_a_rewriting(Timeline& timeline, Site& site);
+/// One job stores a step anew and dies. The next does so again, and sleeps while it makes room. A third goes
+/// back to the first files.
+void remove_the_source_of_a_rewriting(Timeline& timeline, Site& site);
 /// Jobs follow each other on the same disks. Each falls asleep in a call, and wakes beside a later one.
 void wake_on_the_same_disks(Timeline& timeline, Site& site);
 /// A start needs the user's word exactly if it lacks a disk.

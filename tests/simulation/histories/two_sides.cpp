@@ -15,6 +15,20 @@ void pause(Site& site, const Job& job) {
   }
 }
 
+void kill(Site& site, const Job& job) {
+  for (Box* box : job.boxes) site.kill(*box);
+}
+
+/// Of the checkpoints that the process's epoch has stored on that disk, or is storing.
+std::vector<Path> own_files(const Process& process, const Box& box) {
+  std::vector<Path> own;
+  for (const Path& file : box.volume->files_in(checkpoint::checkpoints_in(run_folder))) {
+    const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().native());
+    if (id && id->epoch == process.epoch) own.push_back(file);
+  }
+  return own;
+}
+
 Boxes images_of(Site& site, const Boxes& boxes) {
   Boxes images(boxes.size());
   for (std::size_t place = 0; place < boxes.size(); ++place)
@@ -30,6 +44,7 @@ struct Moment {
   Stage stage;
   unsigned times;
   bool is_after_a_save = false;
+  std::function<bool(const Process&)> counts = [](const Process& /*process*/) { return true; };
 };
 
 /// New computers mount these disks, and all fall asleep at that moment.
@@ -38,6 +53,7 @@ Job run_until(Site& site, const Boxes& disks, const Plan& layout, Moment moment)
   for (Box*& box : job.boxes) box = &site.add_box(box->volume);
   site.on_stage = [&](Process& process, Stage stage) {
     if (stage != moment.stage || !process.is_of(job.plan->machines) || moment.times == 0) return;
+    if (!moment.counts(process)) return;
     if ((process.has_saved_since_start || !moment.is_after_a_save) && --moment.times == 0) pause(site, job);
   };
   site.launch(job);
@@ -49,7 +65,7 @@ Job run_until(Site& site, const Boxes& disks, const Plan& layout, Moment moment)
 
 /// A successor reports its first step and dies, before a save could mend what the sleepers then do.
 void wake_after_a_start(Timeline& timeline, Site& site, const Boxes& disks, const Plan& layout) {
-  for (Box* box : run_until(site, disks, layout, {Stage::saved, 1}).boxes) site.kill(*box);
+  kill(site, run_until(site, disks, layout, {Stage::saved, 1}));
   site.wake_all();
   timeline.sleep(1s);
   site.finish_on_the_holders_disks();
@@ -154,9 +170,46 @@ void remove_a_former_layout(Timeline& timeline, Site& site) {
   const Boxes all = add_boxes(site, chance.between(3, 6));
   const Boxes few(all.begin(), all.begin() + chance.between(1, 2));
   const Plan& layout = site.draw_plan(few);
-  for (Box* box : run_until(site, few, layout, {Stage::saved, chance.between(1, 6)}).boxes) site.kill(*box);
+  kill(site, run_until(site, few, layout, {Stage::saved, chance.between(1, 6)}));
   run_until(site, all, site.draw_plan(all), {Stage::removal, chance.between(1, 2 * all.size())});
   wake_after_a_start(timeline, site, few, layout);
+}
+
+void wake_in_a_rewriting(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  const Boxes all = add_boxes(site, chance.between(7, 8));
+  const Boxes few{all[0], all[all.size() / 2], all[all.size() / 2 + 1]};  // All files of a part lie on these.
+  const Plan& layout = site.draw_plan(few);
+  kill(site, run_until(site, few, layout, {Stage::saved, 1, true}));
+  run_until(site, all, site.draw_plan(all), {Stage::removal, chance.between(1, 2 * all.size())});
+  const auto has_begun = [&](const Process& process) { return !own_files(process, *few[0]).empty(); };
+  kill(site, run_until(site, few, layout, {Stage::disk_write, 1, false, has_begun}));
+  site.wake_all();
+  timeline.sleep(1s);
+  site.finish_on_the_holders_disks();
+}
+
+void remove_the_source_of_a_rewriting(Timeline& timeline, Site& site) {
+  Chance& chance = timeline.chance();
+  const Boxes first = add_boxes(site, chance.between(1, 2));
+  const Plan& layout = site.draw_plan(first);
+  kill(site, run_until(site, first, layout, {Stage::saved, 1, true}));
+  Boxes more = first;
+  const bool shares_a_disk = chance.one_in(2);
+  const auto grow = [&] {
+    more.push_back(shares_a_disk ? &site.add_box(first[0]->volume) : &site.add_box());
+  };
+  const auto has_stored = [&](const Process& process) {
+    return std::ranges::all_of(more, [&](const Box* box) {
+      const std::vector<Path> files = own_files(process, *box);
+      return !files.empty() && std::ranges::count(files, Path(".tmp"), &Path::extension) == 0;
+    });
+  };
+  grow();
+  kill(site, run_until(site, more, site.draw_plan(more), {Stage::folder_sync, 1, false, has_stored}));
+  grow();
+  run_until(site, more, site.draw_plan(more), {Stage::removal, 1});
+  wake_after_a_start(timeline, site, first, layout);
 }
 
 void wake_on_the_same_disks(Timeline& timeline, Site& site) {
