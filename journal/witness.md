@@ -78,7 +78,12 @@ That takes more room, and that of a whole checkpoint if it builds on unsaved sli
 
 A recovery that has stored a step anew can also wake and remove the former layout ([bug 1383](bugs/1383-sleeper-removes-a-former-layout.md)). So a checkpoint is stored anew, and whole, if a later one of its step was named but cannot be used.
 
-One gap stays, for a sleeper that shares a disk with its successor. That removes the unusable checkpoint to make room, so the step is lost if the sleeper wakes in the middle of the rewriting.
+Both rest on one rule: the checkpoint that the witness or the mark names is not removed before another is named. So a recovery that stores another of its step anew makes no room, and can need that of a fourth checkpoint.
+
+| Other way | Why not |
+| --- | --- |
+| Remove the checkpoint before instead | A damaged file would then cost all steps. |
+| Give the source's files second names | After a crash, nobody would look for them there. A part's header has its epoch, so they cannot pass for a new checkpoint without a new format. |
 
 ### What the simulation shows
 
