@@ -88,7 +88,7 @@ Both rest on one rule: the checkpoint that the witness or the mark names is not 
 ### What the simulation shows
 
 [The histories](../tests/simulation/README.md#histories) run the real `run()`, and their judge never asks the witness. In 20,000 of them no reported step was lost, and no two sides both saved.
-One ended with a refusal that is not the witness's: a start copies the longest log of a script's changes before its claim, so a loser had lengthened the log of one of the holder's disks.
+One ended with a refusal that is not the witness's: a start copies the longest log of a script's changes before its claim, so a loser had lengthened the log of one of the holder's disks ([bug 1384](bugs/1384-a-refused-start-lengthens-a-log.md)).
 
 | Planted bug | Histories that catch it, of 1,000 |
 | --- | ---: |

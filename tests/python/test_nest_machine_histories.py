@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from script_machines import EVICTING, NETWORK, Machines, wait_until
 from test_nest_live import assert_equals_reference
 from test_nest_machines import resume
@@ -113,6 +114,26 @@ def test_the_witness_tells_two_histories_of_the_same_steps_apart(tmp_path):
         assert stored_files(runs) == before
         assert [each.returncode for each in resume(machines, [0, 1], 140, LOST_STEPS)] == [0, 0]
     assert_equals_reference(runs[0], "--duration", "140")
+
+
+@open_bug(1384, "a start copies the longest log before the witness refuses it")
+def test_a_refused_start_leaves_no_changes_of_the_other_history(tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        runs = evict_the_last(machines, False)
+        other = shutil.copytree(runs[2], tmp_path / "other")
+        spikemux.resume(other, hosts="localhost", processes=1, duration=60, accept_lost_steps=True)
+        assert [each.returncode for each in resume(machines, [0, 1], 120, LOST_STEPS)] == [0, 0]
+        aside = runs[1].rename(tmp_path / "aside")
+        other.rename(runs[1])
+        machines.renew_secret()
+        for refusal in resume(machines, [1, 2], 140):
+            assert refusal.returncode == 2 and LOST_STEPS in refusal.stderr
+        shutil.rmtree(runs[1])
+        aside.rename(runs[1])
+        machines.renew_secret()
+        ends = resume(machines, [0, 1, 2], 140)
+        demand("differs from the log with which the run has gone on" not in ends[0].stderr)
+        assert [each.returncode for each in ends] == [0] * 3
 
 
 @pytest.mark.parametrize("options", [(), ("--out", "kept")])

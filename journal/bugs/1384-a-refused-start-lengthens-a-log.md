@@ -1,0 +1,12 @@
+# Bug 1384: a refused start lengthens a log of changes (open)
+
+**Found** by the fault simulation, in one of 20,000 histories. Its seed, 2000013264, has since taken another course, but the real program shows the bug.
+
+**How it shows.** A script's run and a copy of it go on with different changes. A start joins a folder of the copy with one of the run, whose log ends before the two parted. The witness refuses that start, but the shorter log has by then got the copy's changes.
+The next `resume` of the run is refused, since that log "differs from the log with which the run has gone on". It says which files to remove. No saved step is lost.
+
+**Cause.** `SteeredEngine::connect` gives every machine the longest log. The recovery, and so the claim, comes after that.
+
+**Fix.** None yet. The claim needs the longest log, so the first rank would have to hold that aside, and the others would get it only after the claim.
+
+**Test.** `test_a_refused_start_leaves_no_changes_of_the_other_history` in `tests/python/test_nest_machine_histories.py`, an expected failure.
