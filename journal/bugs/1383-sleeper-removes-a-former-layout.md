@@ -13,8 +13,7 @@ A third way was older. A job stored a step anew and died before it was named. Th
 **Fix.** A superseded checkpoint is stored anew under the successor's epoch, and whole, before it is reported. The named one stays until another is named ([the options](../witness.md#sleepers)).
 Where a rewriting can no longer be named and would have to be stored anew again, the recovery starts from the named one, which keeps to the stated room.
 
-**What stays.** A recovery needs room for a fourth checkpoint if the named one has lost files or copies, so that it stores another of that step anew. So does one on several disks without a witness, if it stores an unmarked rewriting anew. Without that room it stops, and loses nothing.
+**What stays.** That can take more room ([1385](1385-the-named-checkpoint-keeps-its-room.md)).
 
 **Test.** The plot `remove_a_former_layout` in `simulation.HistoriesLoseNoReportedStep` fails with `planted/superseded-layout-stays.patch`.
 The two plots of `simulation.RewritingsLoseNoReportedStep` fail with `planted/named-checkpoint-goes.patch`, in 22 and 12 of 50 seeds. Before the mend, the second failed in 112 of 200.
-`Retention.ARewritingThatLacksACopyDoesNotDisplaceItsSource` allows the fourth checkpoint only where a witness has named the rewriting.

@@ -1,4 +1,4 @@
-# Bug 1384: a refused start lengthens a log of changes (open)
+# Bug 1384: a refused start lengthens a log of changes
 
 **Found** by the fault simulation, in one of 20,000 histories. Its seed, 2000013264, has since taken another course, but the real program shows the bug.
 

@@ -16,9 +16,10 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [PyNEST scripts](#pynest-scripts) | 2 | 213 |
+| [Not yet sorted](#not-yet-sorted) | 2 | 1 |
+| [PyNEST scripts](#pynest-scripts) | 1 | 214 |
 | [Reading results](#reading-results) | 1 | 44 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 11 | 102 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 10 | 103 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -440,10 +441,15 @@ Older files say *host* both for a machine and for an application of the library.
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
 
+## Not yet sorted
+
+- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
+- [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
+- [1413](1413-a-failed-check-removes-a-new-folder.md) a failed check removed a folder in which another rank was about to write
+
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
-- [1425](1425-another-seed-keeps-listed-draws.md) **Open:** another seed kept a script's listed draws
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -653,6 +659,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1310](1310-jobs-ask-slurm-without-bound.md) a job's requests to Slurm grew with its size and length
 - [1315](1315-update-time-limit-is-refused.md) `update_time_limit` was refused
 - [1406](1406-a-script-evicts-without-a-witness.md) a script evicts without a witness, and `resume` refuses its run
+- [1425](1425-another-seed-keeps-listed-draws.md) another seed kept a script's listed draws
 - [1460](1460-sign-of-zero-in-stdp-nn-symm.md) a weight of -0.0 was refused under a negative `Wmax`
 - [1462](1462-false-claims-about-nest.md) three false claims about NEST
 - [1480](1480-removing-listed-draws-mixes-seeds.md) the advice to remove `[listed_draws]` mixed two seeds
@@ -717,7 +724,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [1255](1255-a-late-trial-ends-the-waiting-machines.md) **Open:** a backup that was tried while the run went on ends the machines that wait
 - [1293](1293-a-killed-latecomer-takes-a-trials-options.md) **Open:** a latecomer that is killed and resumed takes a gathered trial's options
 - [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) **Open:** a machine that is killed and resumed within a start bars a gathered folder
-- [1383](1383-sleeper-removes-a-former-layout.md) **Open:** a woken recovery removes the layout that its successor has gone back to
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
@@ -808,6 +814,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1380](1380-sleeper-removes-an-adopted-save.md) a woken recovery removes a save that its successor has reported
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
+- [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
 - [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
 - [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
 - [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
