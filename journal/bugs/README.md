@@ -10,16 +10,15 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 86 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 115 |
-| [Disk space](#disk-space) | 3 | 20 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 116 |
+| [Disk space](#disk-space) | 4 | 20 |
 | [Earlier releases](#earlier-releases) | 0 | 53 |
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 2 | 1 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 214 |
 | [Reading results](#reading-results) | 1 | 44 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 10 | 103 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 11 | 103 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -234,6 +233,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1260](1260-a-broken-inode-of-a-slice-on-one-disk.md) on one disk, a broken inode of a link's file stops every resume
 - [1263](1263-a-file-sent-home-lands-beside-its-substitute.md) a file that is sent home lands beside its substitute
 - [1298](1298-run-resume-ignores-gathered-folders.md) `run --resume` begins at step 0 beside gathered folders
+- [1413](1413-a-failed-check-removes-a-new-folder.md) a failed check removed a folder in which another rank was about to write
 - [1442](1442-a-broken-inode-one-level-down.md) a broken inode one level down stopped each `resume`
 
 ## Disk space
@@ -241,6 +241,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [615](615-uneven-slices-fill-the-disk.md) **Open:** uneven slices fill a disk that has the stated room
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
 - [985](985-a-lost-disk-doubles-a-branchs-first-checkpoint.md) **Open:** a lost disk doubles the room of a branch's first checkpoint
+- [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
 - [267](267-three-bases.md) a run needed room for three bases
@@ -440,12 +441,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [835](835-branch-model-refuses-other-draws.md) the model of a branch with a new `stream` refuses another `draws.stream`
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
-
-## Not yet sorted
-
-- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
-- [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
-- [1413](1413-a-failed-check-removes-a-new-folder.md) a failed check removed a folder in which another rank was about to write
 
 ## PyNEST scripts
 
@@ -724,6 +719,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1255](1255-a-late-trial-ends-the-waiting-machines.md) **Open:** a backup that was tried while the run went on ends the machines that wait
 - [1293](1293-a-killed-latecomer-takes-a-trials-options.md) **Open:** a latecomer that is killed and resumed takes a gathered trial's options
 - [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) **Open:** a machine that is killed and resumed within a start bars a gathered folder
+- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
