@@ -104,3 +104,20 @@ One ended with a refusal that is not the witness's: a start copies the longest l
 
 Free draws alone missed the unchecked history, and met 1380 once in 8,000. So half of the seeds follow plots that hold processes at chosen calls.
 With stand-ins for the ranks, the launchers' agreement lost no step in 10,000 successions. Of the 2,015 that the witness refused, 2,014 lost steps when they were played without it.
+
+## What it costs
+
+0.8.2 and `e9b0df51` ran in turns on 32 otherwise idle cores of an AMD EPYC, four times each. All turns gave the same digests of the record and the weights.
+
+| Seconds of simulating | 0.8.2 | With the witness |
+| --- | --- | --- |
+| `cortex_small` on two listed machines of one host, with 1,000 saves (`--duration 1500 --checkpoint-every 1.5 --threads 4`) | 8.44, 8.02, 9.04, 8.36 | 10.01, 9.40, 9.92, 9.26 |
+| 1 s of `hpc_56k` on 4 × 8 threads, which needs no witness | 1.97, 1.90, 1.87, 1.89 | 1.90, 1.87, 1.93, 1.86 |
+| 2 s of `cortex_62k_stdp` on 32 threads, likewise | 4.27, 4.30, 4.05, 4.22 | 4.21, 4.09, 4.19, 4.18 |
+
+So a save takes about 1.3 ms longer, with the witness on a local disk. That is one swap and one barrier, beside the simulation. No network file system was timed.
+The last two rows also show that [the interface for learning rules](learning-rules.md) has left pair STDP as fast as it was.
+Each start and recovery has about a dozen more small collectives, and one read and two swaps of the record.
+
+No line was deleted yet. The rules, the stores and their use in the launcher took about 2,100 lines, and `launch` and `checkpoint` have grown from 37,155 to about 40,500 in this release.
+New secrets, meetings, the notes in `/dev/shm` and the votes now guard nothing that the witness does not, except in a run that has none. Removing them is the next step.

@@ -97,6 +97,13 @@ class Command:
     def when_running(self, ranks=1):
         return self.when(lambda s: s["state"] == "running" and len(s["pids"]) >= ranks, "the run to go")
 
+    def when_replaced(self, pids, ranks):
+        """`status` leaves a dead rank out, so the list must be whole again."""
+        return self.when(
+            lambda s: len(s["pids"]) == len(pids) and all(s["pids"][rank] != pids[rank] for rank in ranks),
+            "a restart",
+        )
+
     def when_waiting_for(self, ranks):
         return self.when(
             lambda s: s["state"] == "waiting" and s["waiting_for"] == ranks, f"a wait for {ranks}"

@@ -47,9 +47,9 @@ def test_a_run_outlasts_a_killed_rank_and_other_layouts(lab, other):
     model.write_text(DRAWN.read_text().replace('"static_synapse"', f'"{other}"'))
     layout = (*DRAWING, "--processes", 3, "--threads", 1, "--checkpoint-every", 30)
     run = lab.start("run", model, "--out", "run", *lab.audit, *ENDLESS, *layout)
-    victim = run.when_saved_again()["pids"][1]
-    send([victim], signal.SIGKILL)
-    run.when(lambda status: victim not in status["pids"], "a restart")
+    pids = run.when_saved_again()["pids"]
+    send(pids[1:2], signal.SIGKILL)
+    run.when_replaced(pids, [1])
     run.when_saved_again()
     run.stop()
     lab.call("resume", "run", *lab.soon(), "--processes", 2, *STORING)

@@ -16,7 +16,7 @@ def kill(run, ranks):
     """Returns once all are replaced."""
     pids = run.status()["pids"]
     send([pids[rank] for rank in ranks], signal.SIGKILL)
-    return run.when(lambda status: all(status["pids"][rank] != pids[rank] for rank in ranks), "a restart")
+    return run.when_replaced(pids, ranks)
 
 
 def kill_at_random(lab, seed, processes, victims):

@@ -19,7 +19,8 @@ def test_it_goes_on_only_with_the_option_and_keeps_its_mark(lab, name):
     refusal = lab.call("resume", "run", *longer, expect=2).stderr
     assert cause in refusal and ACCEPT in refusal
     assert files_of(run) == before
-    assert cause in lab.call("resume", "run", *longer, ACCEPT).stderr
+    word = ["--accept-missing-disks"] * ("/host" in name)  # one disk of two
+    assert cause in lab.call("resume", "run", *longer, ACCEPT, *word).stderr
     assert [each["earlier_results"] for each in (manifest_of(run), lab.report(), lab.status())] == [cause] * 3
 
 

@@ -159,6 +159,7 @@ def test_nor_by_the_same_command_with_resume(lab):
     shutil.copytree(lab.path / "run", lab.path / "backup")
     cluster.resume_until(80)
     cluster.folders[0] = "backup"
+    lose_records(lab.path)  # or the witness would tell
     start = give_each_a_home(cluster)
     words = ("branch", "/proc/self/cwd/origin", "--out", "../shared", "--duration", 90, "--resume")
     killed = start(0, cluster.host_options(0), *words)

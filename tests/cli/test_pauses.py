@@ -116,7 +116,8 @@ def test_machines_agree_while_a_pause_holds_up_a_recovery(lab, every):
     for run in runs:
         run.when_waiting_for([1])
     send(pids[4:5], signal.SIGKILL)
-    runs[2].when(lambda s: pids[4] not in s["pids"] and s["waiting_for"] == [1], "the new rank to wait")
+    runs[2].when_replaced(pids[4:], [0])
+    runs[2].when_waiting_for([1])
 
     def all_show_the_last_save():
         statuses = [run.status() for run in runs]

@@ -34,9 +34,9 @@ def test_samples_have_no_gap_or_repeat_after_deaths_and_a_crash(lab):
     run = lab.start("run", model, "--out", "run", "--audit", *ENDLESS, *layout)
     run.when_running(3)
     for rank in 1, 0:
-        pid = run.when_saved_again()["pids"][rank]
-        send([pid], signal.SIGKILL)
-        run.when(lambda status, pid=pid: pid not in status["pids"], "a restart")
+        pids = run.when_saved_again()["pids"]
+        send([pids[rank]], signal.SIGKILL)
+        run.when_replaced(pids, [rank])
     run.when_saved_again()
     run.crash()
     lab.call("resume", "run", *lab.soon(), "--processes", 2)

@@ -243,6 +243,9 @@ def test_the_job_script_asks_for_whole_cores_and_runs_or_branches(lab: Lab) -> N
         "SLURM_CPUS_PER_TASK": "48",
         "SLURM_TASKS_PER_NODE": "1",
     }
+    for folder in "run", "new":
+        (lab.path / folder).mkdir()
+        (lab.path / folder / "is-shared").touch()
     said = subprocess.check_output(["bash", script, "model", "run"], cwd=lab.path, env=job, text=True)
     assert "--cpus-per-task=48 --threads-per-core=1" in said
     assert "spikemux run model --out run --resume" in said

@@ -342,7 +342,7 @@ TEST_F(EdgeGrammar, ARepeatedHeaderKeepsTheUnitsAboveIt) {
                    "2: 'weight_pA' has another unit"}});
   for (const std::string& above :
        {marked + "# -,-,pA,ms\n", std::string("# sources,targets,weights,delays\n")})
-    EXPECT_EQ(read(above + header + row), "1>2 1 10;") << above;
+    EXPECT_EQ(read(std::string(above).append(header).append(row)), "1>2 1 10;") << above;
 }
 
 TEST_F(EdgeGrammar, TheRefusalOfAColumnNamesAllThatMustBeIgnored) {

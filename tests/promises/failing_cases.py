@@ -71,7 +71,7 @@ def _deaths_until_giving_up(client: Client, cause: signal.Signals, wanted: slice
 
     def strike_again() -> bool:
         status = client.status(cause.name)
-        if status["state"] == "running" and status["pids"][1] not in dead:
+        if status["state"] == "running" and len(status["pids"]) == 2 and status["pids"][1] not in dead:
             dead.append(status["pids"][1])
             send(dead[-1:], cause)
         return command.process.poll() is not None
