@@ -84,6 +84,7 @@ mark_folder() {
   local note notes=() end=$((SECONDS + 30))
   answer_within 10 ls -- "$folder/is-shared" && return
   while ((SECONDS < end)) && read -r -t $((end - SECONDS)) note; do
+    note=${note##* } # without the label that srun may give it
     if [[ $note == is-shared ]]; then return; elif [[ $note == .seen-by-* ]]; then notes+=("$note"); fi
   done < <(exec 2>/dev/null; on_each_node leave_note "$folder")
   ((${#notes[@]} > 1)) && answer_within 60 on_each_node mark_if_shared "$folder" "${notes[@]}"

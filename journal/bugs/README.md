@@ -16,6 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
+| [Not yet sorted](#not-yet-sorted) | 1 | 0 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 214 |
 | [Reading results](#reading-results) | 1 | 44 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 11 | 103 |
@@ -441,6 +442,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [835](835-branch-model-refuses-other-draws.md) the model of a branch with a new `stream` refuses another `draws.stream`
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
+
+## Not yet sorted
+
+- [1312](1312-an-emptied-dev-shm-asks-for-a-new-secret.md) **Open:** an emptied `/dev/shm` counts as a reboot
 
 ## PyNEST scripts
 

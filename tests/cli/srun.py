@@ -34,8 +34,10 @@ def tell_of_exit(node, rank, words):
 
 
 def run_on_all_nodes(command):
-    for node in os.environ["SLURM_JOB_NODELIST"].split(","):
+    for task, node in enumerate(os.environ["SLURM_JOB_NODELIST"].split(",")):
         prelude = f'[[ ! -e mount-{node} ]] || source mount-{node}; SLURMD_NODENAME={node} exec "$@"'
+        if os.environ.get("SLURM_LABELIO"):
+            prelude += f" | sed 's/^/{task}: /'"
         subprocess.run(["bash", "-c", prelude, "bash", *command], check=False)
 
 
