@@ -16,10 +16,9 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 1 | 0 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 214 |
 | [Reading results](#reading-results) | 1 | 44 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 11 | 103 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 12 | 103 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -443,10 +442,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
 
-## Not yet sorted
-
-- [1312](1312-an-emptied-dev-shm-asks-for-a-new-secret.md) **Open:** an emptied `/dev/shm` counts as a reboot
-
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
@@ -724,6 +719,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1255](1255-a-late-trial-ends-the-waiting-machines.md) **Open:** a backup that was tried while the run went on ends the machines that wait
 - [1293](1293-a-killed-latecomer-takes-a-trials-options.md) **Open:** a latecomer that is killed and resumed takes a gathered trial's options
 - [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) **Open:** a machine that is killed and resumed within a start bars a gathered folder
+- [1312](1312-an-emptied-dev-shm-asks-for-a-new-secret.md) **Open:** an emptied `/dev/shm` counts as a reboot
 - [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
