@@ -12,9 +12,9 @@ import pytest
 from lab import ENDLESS, MODEL, ROOT, SANITIZED, is_gone, send, until
 
 
-def kill(run, ranks):
-    """Returns once all are replaced."""
-    pids = run.status()["pids"]
+def kill(run, ranks, of):
+    """Returns once all are replaced. While one of the `of` ranks is dead, a place in the list is no rank."""
+    pids = run.when(lambda status: len(status["pids"]) == of, "a process for every rank")["pids"]
     send([pids[rank] for rank in ranks], signal.SIGKILL)
     return run.when_replaced(pids, ranks)
 
@@ -26,7 +26,7 @@ def kill_at_random(lab, seed, processes, victims):
         time.sleep(chance.uniform(0, 0.2))
         before = run.status()["pids"]
         ranks = chance.sample(range(processes), victims)
-        kill(run, ranks)
+        kill(run, ranks, of=processes)
         after = run.when_saved_again()["pids"]
         assert [rank for rank in range(processes) if before[rank] != after[rank]] == sorted(ranks)
     run.stop()
@@ -57,7 +57,7 @@ def test_a_second_crash_during_recovery(lab):
         for pid in chance.sample(pids, 2):
             send([pid], signal.SIGKILL)
             time.sleep(chance.uniform(0, 0.015))
-        kill(run, [chance.randrange(4)])
+        kill(run, [chance.randrange(4)], of=4)
     run.when_saved_again()
     run.stop()
     lab.finish()
@@ -101,7 +101,7 @@ def test_a_wait_that_ends_in_a_recovery_is_not_computing(lab):
     run.when_waiting_for([1])
     waited_s = 2
     time.sleep(waited_s)
-    kill(run, [1])
+    kill(run, [1], of=2)
     run.when_saved_again()
     run.stop()
     assert lab.report()["compute_s"] < lab.report()["simulate_s"] - waited_s
@@ -242,7 +242,7 @@ def test_only_the_restarted_rank_builds_its_network_again(lab):
     survivor = run.when_running(2)["pids"][0]
     for_a_build = bytes_read(survivor)
     assert for_a_build > 24 * 50_000
-    restarted = kill(run, [1])["pids"][1]
+    restarted = kill(run, [1], of=2)["pids"][1]
     until(lambda: bytes_read(restarted) > 24 * 50_000, "its build")
     done = run.when_running(2)["done_step"]
     run.when(lambda status: status["done_step"] > done, "further steps")

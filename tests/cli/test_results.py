@@ -126,6 +126,11 @@ def test_report(lab):
     for times in report["phase_s"], report["mean_phase_s"]:
         assert list(times) == phases and min(times.values()) >= 0
         assert sum(times.values()) == pytest.approx(report["simulate_s"])
+    by_rank = report["by_rank"]
+    assert {len(column) for column in by_rank.values()} == {3}
+    assert sum(by_rank["deliveries"]) == report["synaptic_events"]
+    for key in "build_s", "compute_s", "final_save_s":
+        assert max(by_rank[key]) == pytest.approx(report[key], abs=1e-6)
     assert 0 < report["interval_ms"]["p50"] <= report["interval_ms"]["p99"] <= report["interval_ms"]["max"]
     assert 0 < report["entries_sent"] < lab.report("off")["entries_sent"]
     assert report["bytes_sent"] > report["messages_sent"] > 0

@@ -48,6 +48,7 @@ Figures figures_of(const Measurements& own) {
       {"workers", own.workers},
       {"bound", own.bound ? 1 : 0},
       {"synapses", engine.synapses},
+      {"deliveries", exchange.deliveries},
       {"entries", exchange.entries},
       {"bytes", own.traffic.bytes_sent},
       {"messages", own.traffic.messages_sent},
@@ -66,6 +67,14 @@ Figures figures_of(const Measurements& own) {
   return figures;
 }
 
+std::vector<std::uint64_t> ranked_numbers(const Figures& figures) {
+  std::vector<std::uint64_t> numbers;
+  numbers.reserve(numbers_of_a_rank);
+  for (const char* time : ranked_times) numbers.push_back(figures.at(time) / 1000);
+  numbers.push_back(figures.at("deliveries"));
+  return numbers;
+}
+
 Bytes PooledFigures::to_bytes() const {
   Bytes bytes;
   ByteWriter output(bytes);
@@ -74,7 +83,7 @@ Bytes PooledFigures::to_bytes() const {
     output.varint(most.at(name));
     output.varint(busiest.at(name));
   }
-  for (const Numbers* numbers : {&messages_by_machine, &compute_by_rank}) {
+  for (const Numbers* numbers : {&messages_by_machine, &compute_by_rank, &by_rank}) {
     for (const std::uint64_t number : *numbers) output.varint(number);
   }
   return bytes;
@@ -89,7 +98,7 @@ void PooledFigures::add(ByteView other) {
     rival[name] = input.varint();
   }
   if (std::tie(rival.at("compute"), rival) > std::tie(busiest.at("compute"), busiest)) busiest = rival;
-  for (Numbers* numbers : {&messages_by_machine, &compute_by_rank}) {
+  for (Numbers* numbers : {&messages_by_machine, &compute_by_rank, &by_rank}) {
     for (std::uint64_t& number : *numbers) number += input.varint();
   }
 }
@@ -97,11 +106,18 @@ void PooledFigures::add(ByteView other) {
 PooledFigures pool_figures(Communicator& communicator, const Figures& figures, Duration compute_per_step) {
   using Numbers = PooledFigures::Numbers;
   const Machines& machines = communicator.machines();
-  PooledFigures own{figures, figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
+  PooledFigures none{figures,
+                     {},
+                     {},
+                     Numbers(machines.count()),
+                     Numbers(communicator.size()),
+                     Numbers(communicator.size() * numbers_of_a_rank)};
+  PooledFigures own = none;
+  own.most = own.busiest = figures;
   own.messages_by_machine[machines.of(communicator.rank())] = figures.at("messages");
   own.compute_by_rank[communicator.rank()] = compute_per_step.count();
+  std::ranges::copy(ranked_numbers(figures), &own.by_rank[communicator.rank() * numbers_of_a_rank]);
 
-  PooledFigures none{figures, {}, {}, Numbers(machines.count()), Numbers(communicator.size())};
   for (auto& figure : none.sum) figure.second = 0;
   none.most = none.busiest = none.sum;
   const auto sum_of = [&](std::initializer_list<ByteView> parts) {

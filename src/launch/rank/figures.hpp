@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "launch/rank/histogram.hpp"
 #include "simulator/engine/engine.hpp"
@@ -28,7 +30,15 @@ using Figures = std::map<std::string, std::uint64_t>;
 inline constexpr std::array phases{"update", "exchange",         "wait", "deliver", "checkpoint",
                                    "sample", "wait_for_workers", "other"};
 
+/// The times that the report gives for each process, so that it shows which were last.
+inline constexpr std::array ranked_times{
+    "build", "start", "compute", "exchange", "wait", "wait_for_workers", "checkpoint", "final_save"};
+inline constexpr std::size_t numbers_of_a_rank = ranked_times.size() + 1;
+
 Figures figures_of(const Measurements& own);
+
+/// The `ranked_times` in microseconds, then the deliveries.
+std::vector<std::uint64_t> ranked_numbers(const Figures& figures);
 
 /// The figures of all processes, or of those heard so far.
 struct PooledFigures {
@@ -39,6 +49,7 @@ struct PooledFigures {
   Figures busiest;  ///< Of the process that computed longest.
   Numbers messages_by_machine;
   Numbers compute_by_rank;
+  Numbers by_rank;  ///< Each rank's `ranked_numbers` in turn.
 
   Bytes to_bytes() const;
   void add(ByteView other);

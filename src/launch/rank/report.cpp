@@ -73,6 +73,15 @@ void add_memory(Report& report, const Figures& sum, const Figures& most) {
   }
 }
 
+void add_ranks(Report& columns, std::span<const std::uint64_t> numbers) {
+  for (; !numbers.empty(); numbers = numbers.subspan(numbers_of_a_rank)) {
+    for (std::size_t i = 0; i < ranked_times.size(); ++i) {
+      columns[fmt::format("{}_s", ranked_times.at(i))].push_back(ratio(numbers[i], 1'000'000));
+    }
+    columns["deliveries"].push_back(numbers[ranked_times.size()]);
+  }
+}
+
 Report report_from(const PooledFigures& pooled, const Machines& machines, const sim::Model& model,
                    const Options& options, const RunResult& result) {
   const Figures& sum = pooled.sum;
@@ -93,6 +102,7 @@ Report report_from(const PooledFigures& pooled, const Machines& machines, const 
                       {"workers", most.at("workers")},
                       {"bound", sum.at("bound") == sum.at("processes")}};
   report["options"] = options;
+  add_ranks(report["by_rank"], pooled.by_rank);
   return report;
 }
 
@@ -109,8 +119,8 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
 Report report_of_one(const Machines& machines, const sim::Model& model, const Options& options,
                      const Measurements& own) {
   const Figures figures = figures_of(own);
-  return report_from({figures, figures, figures, {figures.at("messages")}, {}}, machines, model, options,
-                     own.result);
+  return report_from({figures, figures, figures, {figures.at("messages")}, {}, ranked_numbers(figures)},
+                     machines, model, options, own.result);
 }
 
 }  // namespace spikemux::launch
