@@ -48,6 +48,55 @@ TEST(Stimuli, ACurrentActsInTheStepsInWhichNestsDoes) {
   EXPECT_THAT(steps("ou_noise_generator", "mean = 2\nstart = 1\nstop = 1.3"), ElementsAre(12, 13, 14));
 }
 
+TEST(Stimuli, ARepeatSendsWhatShiftedCopiesWould) {
+  const auto steps = [](const char* model, const std::string& keys) {
+    return steps_of(record_of(detectors(1) + stimulus(model, "n", keys), 6));
+  };
+  // No current is sent in step 0, so only the first turn is a step shorter.
+  EXPECT_THAT(steps("dc_generator", "amplitude = 2\nstop = 0.3\nrepeat = { every = 1.1, times = 3 }"),
+              ElementsAre(3, 4, 13, 14, 15, 24, 25, 26));
+  EXPECT_THAT(steps("step_current_generator",
+                    "amplitude_times = [0.5, 0.7, 0.9]\namplitude_values = [2, 0, 2]\nstart = 0.6\nstop = 1\n"
+                    "repeat = { every = 2, times = 1000 }"),
+              ElementsAre(8, 11, 28, 31, 48, 51));
+  EXPECT_THAT(steps("spike_generator",
+                    "spike_times = [0.5, 1, 1.5]\nspike_weights = [0.1, 2, 2]\nstop = 1\n"
+                    "repeat = { every = 1, times = 2 }"),
+              ElementsAre(11, 21));
+  EXPECT_THAT(
+      steps("dc_generator", "amplitude = 2\nstart = 1\nstop = 1.1\nrepeat = { every = 2e8, times = 9 }"),
+      ElementsAre(12));
+}
+
+TEST(Stimuli, TurnsWithoutAGapDrawWhatOneLongTurnDoes) {
+  for (const auto& [model, keys] :
+       {std::pair("poisson_generator", "rate = 3000\nweight = 2"),
+        {"sinusoidal_poisson_generator", "rate = 3000\namplitude = 2000\nfrequency = 170\nweight = 2"},
+        {"noise_generator", "std = 2\ndt = 0.5"}}) {
+    const auto record = [text = detectors(20) + stimulus(model, "n", keys)](const char* times) {
+      return record_of(text + "\nstart = 1\n" + times, 9);
+    };
+    const std::vector<Spike> repeated = record("stop = 3\nrepeat = { every = 2, times = 3 }");
+    EXPECT_EQ(repeated, record("stop = 7")) << model;
+    EXPECT_NE(repeated, record("stop = 3")) << model;
+    EXPECT_NE(repeated, record("stop = 3\nrepeat = { every = 2.5, times = 3 }")) << model;
+  }
+}
+
+TEST(Stimuli, ARepeatThatCannotBeMeantIsRefused) {
+  const auto expect_refused = [](const char* model, const char* keys, const char* words) {
+    EXPECT_THAT([&] { model_from(detectors(1) + stimulus(model, "n", keys), 1); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(words)));
+  };
+  expect_refused("dc_generator", "repeat = { every = 1, times = 2 }", "needs a stop");
+  expect_refused("dc_generator", "stop = 2\nrepeat = { every = 1, times = 2 }", "at least the 2 ms");
+  expect_refused("dc_generator", "stop = 0\nrepeat = { every = 0, times = 2 }", "above 0");
+  expect_refused("dc_generator", "stop = 1\nrepeat = { every = 1 }", "times");
+  expect_refused("spike_generator", "spike_times = [1, 2]\nstop = 2\nrepeat = { every = 2, times = 1e6 }",
+                 "500");
+  expect_refused("ou_noise_generator", "stop = 1\nrepeat = { every = 1, times = 2 }", "cannot repeat");
+}
+
 TEST(Stimuli, ASpikesWeightMultipliesItsTargets) {
   const std::string spikes =
       "spike_times = [0.5, 1, 1, 2, 2.5]\nspike_weights = [3, 1, 1, -2, 0]\nstart = 0.5\n";

@@ -28,7 +28,9 @@ Digest input_digest(const sim::Stimulus& stimulus) {
   const sim::StimulusSettings& settings = stimulus.settings;
   Digest digest = stimulus.model->number + (Digest{stimulus.receptor} << 32);
   const auto add = [&](const sim::NeuronValue& value) { digest = mix(digest ^ sim::value_digest(value)); };
-  add(std::vector<double>{static_cast<double>(settings.start), static_cast<double>(settings.stop)});
+  add(std::vector<double>{static_cast<double>(settings.start), static_cast<double>(settings.stop),
+                          static_cast<double>(settings.repeat.every),
+                          static_cast<double>(settings.repeat.times)});
   for (const auto& setting : settings.values) add(setting.second);
   add(stimulus.weight);
   add(stimulus.delay_ms);

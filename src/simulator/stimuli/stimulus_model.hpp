@@ -49,6 +49,11 @@ struct StimulusSettings {
 
   Step start = 0;
   Step stop = max_step;
+  /// All that it sends comes so many times in all, and so many steps apart.
+  struct Repeat {
+    Step every = 0;
+    std::uint32_t times = 1;
+  } repeat;
   /// Only the values that are not the default, so a new parameter changes no model's digest.
   std::map<std::string_view, std::vector<double>> values;
 };

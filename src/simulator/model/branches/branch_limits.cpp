@@ -171,7 +171,7 @@ class BranchLimits {
         population_of(branch_, now.targets.range.first).model->counts_spikes)
       return ignored_by_parrots();
     const bool is_of_signal =
-        change.key == "start" || change.key == "stop" ||
+        change.key == "start" || change.key == "stop" || change.key.starts_with("repeat") ||
         std::ranges::count(now.model->parameters, change.key, &StimulusParameter::name) > 0;
     return is_of_signal && rest_of(now) == rest_of(before) && whole != signal_from(before, 0) ? already_over()
                                                                                               : Objection();

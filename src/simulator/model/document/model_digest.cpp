@@ -122,6 +122,8 @@ class Digester {
     for (const auto& [name, values] : s.settings.values) {
       if (name != rate.name && name != spike_times.name) (*this)(name, values);
     }
+    if (s.settings.repeat.times > 1)
+      (*this)(std::string_view("repeat"), s.settings.repeat.every, s.settings.repeat.times);
     if (!s.targets.listed.empty()) (*this)(std::string_view("neurons"), s.targets.listed);
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);

@@ -7,6 +7,7 @@
 #include "simulator/model/values/values.hpp"
 #include "simulator/stimuli/ou_noise_generator.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
+#include "simulator/stimuli/repeats.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -15,6 +16,8 @@ using Form = StimulusParameter::Form;
 
 constexpr double most_spikes_per_step = 1e6;
 constexpr double largest_number = 1e100;
+/// Every process keeps a stimulus's pulses, spikes or changes of all turns, in up to 24 bytes each.
+constexpr std::uint64_t most_repeated = 1'000'000;
 
 /// One number, also of a list.
 double read_number(const Field& field, Form form, double step_ms) {
@@ -95,6 +98,25 @@ StimulusSettings read_parameters(const Table& table, const StimulusModel& model,
     }
   }
   return settings;
+}
+
+StimulusSettings::Repeat read_repeat(const Field& field, const Stimulus& stimulus, double step_ms) {
+  const StimulusSettings& settings = stimulus.settings;
+  if (stimulus.model->name == OuNoiseGenerator::name)
+    field.refuse("an ou_noise_generator cannot repeat; write a stimulus for each time that it is on");
+  const Table table = field.table();
+  table.allow_only({"every", "times"});
+  const Step every = read_time(table.get("every"), step_ms);
+  if (settings.stop == max_step)
+    field.refuse("a stimulus that repeats needs a stop, which ends its first turn");
+  if (every == 0) table.get("every").must_be("above 0");
+  if (const Step turn = settings.stop - settings.start; every < turn)
+    table.get("every").must_be(fmt::format("at least the {:.10g} ms from start to stop", turn * step_ms));
+  std::size_t listed = 1;
+  for (const auto& each : settings.values) listed = std::max(listed, each.second.size());
+  const std::uint64_t most_times = std::max<std::uint64_t>(1, most_repeated / listed);
+  const auto times = static_cast<std::uint32_t>(table.get("times").whole_number(1, most_times));
+  return {times > 1 ? every : 0, times};
 }
 
 EarlierNoise read_earlier_noise(const Table& table, const StimulusModel& model, double step_ms) {
@@ -211,8 +233,8 @@ std::set<Stream> read_passed_streams(const Table& document) {
 }
 
 Names keys_of_stimulus(std::string_view model) {
-  Names keys = {"name",  "model", "target", "neurons", "weight",       "delay",
-                "start", "stop",  "stream", "draws",   "receptor_type"};
+  Names keys = {"name",  "model", "target", "neurons", "weight",        "delay",
+                "start", "stop",  "stream", "draws",   "receptor_type", "repeat"};
   const bool is_known = std::ranges::count(stimulus_models(), model, &StimulusModel::name) > 0;
   for (const StimulusModel& each : stimulus_models()) {
     if (is_known && each.name != model) continue;
@@ -230,12 +252,14 @@ void read_signal(const Table& table, const Model& model, Stimulus& stimulus) {
       stimulus.earlier.push_back(read_earlier_noise(noise.table(), *stimulus.model, model.step_ms));
   }
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, model.step_ms);
+  if (const auto repeat = table.find("repeat"))
+    stimulus.settings.repeat = read_repeat(*repeat, stimulus, model.step_ms);
   stimulus.draws = read_draws(table, model.step_ms);
   make_signal(model, stimulus);
 }
 
 void make_signal(const Model& model, Stimulus& stimulus) {
-  stimulus.signal = stimulus.model->signal(stimulus.settings);
+  stimulus.signal = repeated_signal(*stimulus.model, stimulus.settings);
   if (auto* spikes = std::get_if<ListedSpikes>(&stimulus.signal);
       spikes != nullptr && population_of(model, stimulus.targets.range.first).model->counts_spikes)
     spikes->factors.clear();  // A parrot fires whatever the weight.
