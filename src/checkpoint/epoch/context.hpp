@@ -44,6 +44,7 @@ struct Context {
   Rank leader_of(Machine site) const { return sites.ranks_on(site).front(); }
   /// The leader does what only one process should do in a folder.
   bool leads() const { return leader_of(site()) == rank(); }
+  bool has_shared_site() const { return sites.count() < communicator.size(); }
 
   bool is_keeper(Machine site) const { return std::ranges::count(keepers, site) > 0; }
   bool keeps_record() const { return leads() && is_keeper(site()); }

@@ -117,11 +117,12 @@ void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Coun
   write_index(std::move(index_), output);
   output.array(tail);
   if (anchor_) output.put(*anchor_);
-  checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run, chain_));
+  sealed_bytes_ =
+      checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run, chain_));
 }
 
-PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKind::part) {
-  naming_damage(path, [&] {
+PartReader::PartReader(SealedFile file) : file_(std::move(file)) {
+  naming_damage(file_.path(), [&] {
     const Description description = file_.read_description();
     ByteReader input(description.fixed);
     header_ = input.get<PartHeader>();

@@ -63,6 +63,7 @@ class PartWriter final : public ItemWriter {
   std::uint64_t item_bytes() const { return end_; }  ///< But for the last batches.
   /// After the last add(): about the size of the sealed file, without a tail.
   std::uint64_t expected_bytes() const;
+  std::uint64_t sealed_bytes() const { return sealed_bytes_; }
   NewFile& output() { return output_; }
 
  private:
@@ -85,13 +86,15 @@ class PartWriter final : public ItemWriter {
   std::vector<ItemEntry> index_;
   std::atomic<std::uint64_t> end_ = body_offset;
   std::array<ItemBatch, 64> batches_;
+  std::uint64_t sealed_bytes_ = 0;
   std::span<std::byte> held_;  // from body_offset on
 };
 
 /// Throws Damage.
 class PartReader final : public ItemReader {
  public:
-  PartReader(Disk& disk, const Path& path);
+  PartReader(Disk& disk, const Path& path) : PartReader(SealedFile(disk, path, FileKind::part)) {}
+  explicit PartReader(SealedFile file);
 
   const PartHeader& header() const { return header_; }
   const StoredRun& run() const { return run_; }

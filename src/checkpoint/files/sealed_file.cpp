@@ -104,12 +104,13 @@ void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes) {
   if ((offset + bytes.size()) / sync_stride > offset / sync_stride) file.begin_sync();
 }
 
-void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description) {
+std::uint64_t seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description) {
   Prefix prefix{.kind = kind};
   prefix.check = prefix.expected_check();
   file.write(0, bytes_of(prefix));
   file.write(body_end, description);
   file.write(body_end + description.size(), bytes_of(Footer{body_end, checksum(description, body_end)}));
+  return body_end + description.size() + sizeof(Footer);
 }
 
 NewFile::NewFile(Disk& disk, Path path, std::string_view tag)
@@ -126,6 +127,10 @@ NewFile::~NewFile() {
     disk_.remove(unfinished_);
   } catch (...) {  // the next recovery removes it
   }
+}
+
+SealedFile NewFile::read_back(std::uint64_t size) const {
+  return {file_, published_ ? path_ : unfinished_, size};
 }
 
 void NewFile::publish() {
@@ -146,7 +151,16 @@ SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
     : path_(std::move(path)), file_(damage_if_broken(path_, [&] { return disk.open(path_); })) {
   if (!file_) throw Damage(path_, "it is missing");
   read_prefix(kind);
-  const std::uint64_t size = damage_if_broken(path_, [&] { return file_->size(); });
+  read_footer(damage_if_broken(path_, [&] { return file_->size(); }));
+}
+
+SealedFile::SealedFile(std::shared_ptr<File> file, Path path, std::uint64_t size)
+    : path_(std::move(path)), file_(std::move(file)) {
+  read_prefix(FileKind::part);
+  read_footer(size);
+}
+
+void SealedFile::read_footer(std::uint64_t size) {
   if (size < body_offset + sizeof(Footer)) throw Damage(path_, "it ends too early");
   const std::uint64_t footer_offset = size - sizeof(Footer);
   Footer footer;

@@ -63,8 +63,11 @@ void make_durable_folder(Disk& disk, const Path& folder);
 /// rest comes.
 void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes);
 
-/// Writes the prefix, and the encoded description after a body that ends at `body_end`.
-void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
+/// Writes the prefix, and the encoded description after a body that ends at `body_end`. Returns the
+/// file's size.
+std::uint64_t seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
+
+class SealedFile;
 
 /// A file that gets its name only once its content is synced. Unless published, it is removed.
 class NewFile {
@@ -77,6 +80,8 @@ class NewFile {
 
   File& file() { return *file_; }
   const Path& unfinished_path() const { return unfinished_; }
+  /// For a sealed part of that size. It spares a file server the requests for opening it. Throws Damage.
+  SealedFile read_back(std::uint64_t size) const;
   /// The name is durable once the caller has synced the folder.
   void publish();
   /// Likewise, in place of a damaged file, which may have become an empty folder.
@@ -86,7 +91,7 @@ class NewFile {
   Disk& disk_;
   Path path_;
   Path unfinished_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
   bool published_ = false;
 };
 
@@ -108,10 +113,13 @@ class SealedFile {
   void sync() const { file_->sync(); }
 
  private:
+  friend NewFile;
+  SealedFile(std::shared_ptr<File> file, Path path, std::uint64_t size);
   void read_prefix(FileKind kind);
+  void read_footer(std::uint64_t size);
 
   Path path_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
   std::uint32_t version_ = 0;
   std::uint64_t body_end_ = 0;
   std::uint64_t description_bytes_ = 0;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <map>
+#include <mutex>
 #include <system_error>
 #include <utility>
 
@@ -73,12 +75,56 @@ std::vector<std::string> list_unless_unread(const Path& folder) try {
   return {};
 }
 
+/// NFS remembers for a while that a name was missing, though another machine has made it. It asks the server
+/// whenever the folder above is opened.
+void look_anew_along(const Path& path) {
+  Path folder = path.is_relative() ? "." : "";
+  for (const Path& name : path) {
+    if (const int descriptor = open_path(folder, O_RDONLY | O_DIRECTORY); descriptor >= 0)
+      ::close(descriptor);
+    folder /= name;
+  }
+}
+
+/// Those that a disk has created, and that are still open. Their descriptors tell whether a rename has
+/// worked, so it needs no look-up before it, as rename_or_error() does.
+class NewFiles {
+ public:
+  void add(int descriptor, const Path& path) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(paths_, [&](const auto& each) { return each.second == path; });
+    paths_[descriptor] = path;
+  }
+
+  void drop(int descriptor) {
+    const std::lock_guard lock(mutex_);
+    paths_.erase(descriptor);
+  }
+
+  /// A further descriptor of that file, which no longer counts as new. Closed if it did not.
+  Descriptor take(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::find_if(paths_, [&](const auto& each) { return each.second == path; });
+    return Descriptor(found == paths_.end() ? -1 : ::fcntl(paths_.extract(found).key(), F_DUPFD_CLOEXEC, 0));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<int, Path> paths_;
+};
+
 class SystemFile final : public File {
  public:
-  SystemFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  SystemFile(int descriptor, Path path, std::shared_ptr<NewFiles> new_files = {})
+      : descriptor_(descriptor), path_(std::move(path)), new_files_(std::move(new_files)) {
+    if (new_files_) new_files_->add(descriptor_, path_);
+  }
   SystemFile(const SystemFile&) = delete;
   SystemFile& operator=(const SystemFile&) = delete;
-  ~SystemFile() override { ::close(descriptor_); }
+  ~SystemFile() override {
+    if (new_files_) new_files_->drop(descriptor_);
+    ::close(descriptor_);
+  }
 
   std::uint64_t size() override {
     struct stat status {};
@@ -125,14 +171,20 @@ class SystemFile final : public File {
  private:
   int descriptor_;
   Path path_;
+  std::shared_ptr<NewFiles> new_files_;
 };
 
 class SystemDisk final : public Disk {
  public:
   std::unique_ptr<File> create(const Path& file) override {
-    const int descriptor = open_path(file, O_RDWR | O_CREAT | O_EXCL);
+    const auto make = [&] { return open_path(file, O_RDWR | O_CREAT | O_EXCL); };
+    int descriptor = make();
+    if (descriptor < 0 && errno == ENOENT) {
+      look_anew_along(file.parent_path());
+      descriptor = make();
+    }
     if (descriptor < 0) fail("create", file);
-    return std::make_unique<SystemFile>(descriptor, file);
+    return std::make_unique<SystemFile>(descriptor, file, new_files_);
   }
 
   std::unique_ptr<File> open(const Path& file) override {
@@ -220,7 +272,9 @@ class SystemDisk final : public Disk {
   }
 
   void rename(const Path& from, const Path& to) override {
-    if (const int error = rename_or_error(from, to); error != 0) fail_on_stored("rename", from, error);
+    const Descriptor held = new_files_->take(from);
+    if (const int error = rename_or_error(from, to, held.get()); error != 0)
+      fail_on_stored("rename", from, error);
   }
 
   void remove(const Path& path) override {
@@ -239,6 +293,9 @@ class SystemDisk final : public Disk {
     // EROFS is no such refusal: it comes from a file system that has given up, with the changes unwritten.
     if (handle.flush() != 0 && errno != EINVAL && errno != ENOTSUP) fail("sync", folder);
   }
+
+ private:
+  std::shared_ptr<NewFiles> new_files_ = std::make_shared<NewFiles>();
 };
 
 }  // namespace

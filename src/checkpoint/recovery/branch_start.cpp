@@ -116,7 +116,9 @@ void remove_unsaved_start(const Context& context, Digest model, Step origins_ste
   if (!stored || stored->digest == context.model) return;
   if (!origin_of(*stored, model, *context.origin, std::max(origins_step, context.origin_step()))) return;
 
-  remove_earlier_checkpoints(context, [](const CheckpointId&) { return true; });
+  Removal removal(context);
+  removal.add_earlier([](const CheckpointId&) { return true; });
+  removal.carry_out_alone();
   const Path record = record_in(context.folder);
   for (const Series series : {Series::copy, Series::original}) {  // The run above is read from the latter.
     for (const SegmentId& id : parse_all<SegmentId>(disk.list(record), series)) {

@@ -69,21 +69,26 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
       unsaved.push_back(id);
   }
   const std::vector<CheckpointId> all = may_be_brief_ ? list_checkpoints(context_, folders_) : unsaved;
-  if (!context_.leads()) return;
   // A link is written before its checkpoint.
   std::vector<CheckpointId> links;
-  for (const Path& states : states_and_copies_in(context_.folder, StateKind::slices))
+  for (const Path& states : states_and_copies_in(context_.folder, StateKind::slices)) {
+    if (!context_.leads()) break;
     std::ranges::copy(parse_all<CheckpointId>(list_unless_broken(context_.disk, states)),
                       std::back_inserter(links));
+  }
   std::erase_if(links, [&](const CheckpointId& id) {
     return id.epoch != mark.epoch || id.step <= choice.step() ||
            std::ranges::count(all, id) > std::ranges::count(unsaved, id);
   });
   const auto remove = [&](const std::vector<CheckpointId>& ids, StateKind kind) {
-    if (ids.empty()) return;
-    throw_if_overtaken(context_);
-    remove_earlier_checkpoints(
-        context_, [&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
+    const bool decides = context_.leads() && !ids.empty();
+    Removal removal(context_);
+    if (decides) {
+      throw_if_overtaken(context_);
+      removal.add_earlier([&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
+    }
+    removal.carry_out(Channel::main);
+    if (!decides) return;
     for (const Path& states : states_and_copies_in(context_.folder, kind)) {
       if (!is_broken_folder(context_.disk, states) && context_.disk.is_folder(states))
         context_.disk.sync_folder(states);

@@ -27,8 +27,10 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
     if (folder.of_origin && id.step > context.origin_step()) continue;
     const Path& top = folder.path(context);
     for (const Path& states : states_and_copies_in({}, kind)) {
-      for (const auto& name :
-           parse_all<PartName>(list_unless_broken(context.disk, top / states / id.name()))) {
+      const auto names = parse_all<PartName>(list_unless_broken(context.disk, top / states / id.name()));
+      // Someone may have copied the files here.
+      if (!names.empty() && !folder.of_origin) context.disk.sync_folder(top / states / id.name());
+      for (const PartName& name : names) {
         if (name.part >= id.parts) continue;
         ByteWriter output(lists[examiner_of(folder.readers, name.part)]);
         output.put(name.part);
@@ -215,7 +217,6 @@ void verify_and_sync(Disk& disk, const Path& part) {
   const PartReader reader(disk, part);
   reader.verify();
   reader.file().sync();
-  disk.sync_folder(part.parent_path());
 }
 
 Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {

@@ -65,7 +65,7 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
 PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
                           RunObserver& observer);
 
-/// Throws Damage. Makes the file durable, since someone may have copied it here.
+/// Throws Damage. Makes the content durable, since someone may have copied it here. A survey syncs the name.
 void verify_and_sync(Disk& disk, const Path& part);
 
 /// What a checkpoint builds on, as far as the descriptions that are left tell.

@@ -26,13 +26,7 @@ void copy_file(const Context& context, const Path& from, const Path& to) {
   const Path folder = to.parent_path();
   context.disk.make_folder(folder);
   NewFile copy(context.disk, to, writer_tag(context.epoch));
-  Bytes chunk;
-  for (std::uint64_t offset = 0; offset < source.size(); offset += chunk.size()) {
-    chunk.resize(std::min<std::uint64_t>(chunk_bytes, source.size() - offset));
-    source.read_exactly(offset, chunk);
-    write_and_sync_early(copy.file(), offset, chunk);
-  }
-  PartReader(context.disk, copy.unfinished_path()).verify();
+  copy_and_verify(source, copy);
   copy.replace();
   sync_names(context, folder);
 }
@@ -51,6 +45,16 @@ bool is_broken(Disk& disk, const Path& folder) try {
 }
 
 }  // namespace
+
+void copy_and_verify(const SealedFile& source, NewFile& copy) {
+  Bytes chunk;
+  for (std::uint64_t offset = 0; offset < source.size(); offset += chunk.size()) {
+    chunk.resize(std::min<std::uint64_t>(chunk_bytes, source.size() - offset));
+    source.read_exactly(offset, chunk);
+    write_and_sync_early(copy.file(), offset, chunk);
+  }
+  PartReader(copy.read_back(source.size())).verify();
+}
 
 void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank number, StateKind kind) {
   if (context.sites.count() > 1) return;

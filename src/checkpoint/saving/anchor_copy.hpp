@@ -2,8 +2,12 @@
 #pragma once
 
 #include "checkpoint/epoch/context.hpp"
+#include "checkpoint/files/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
+
+/// Of a part. Throws Damage.
+void copy_and_verify(const SealedFile& source, NewFile& copy);
 
 /// On one site, makes a part of an anchor and its copy intact and durable, one from the other. Throws Damage
 /// if neither is. It asks nothing of other processes.

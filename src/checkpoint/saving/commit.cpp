@@ -49,21 +49,37 @@ bool publish_with_copies(const Context& context, NewFile& own, const Copying& co
   return true;
 }
 
-/// A later epoch's files are never touched: this process may have been paused and replaced.
-template <class Name>
-std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) {
-  std::vector<Name> names = parse_all<Name>(list_unless_broken(context.disk, folder));
-  std::erase_if(names, [&](const Name& name) { return name.epoch >= context.epoch; });
-  return names;
+/// A leader changes and syncs a site's folders for all its processes, since a file server takes such calls
+/// on one folder in turn.
+void meet_on_site(const Context& context, Channel channel) {
+  if (context.has_shared_site()) context.communicator.barrier(channel);
 }
 
-std::vector<std::pair<CheckpointId, Path>> earlier_folders(const Context& context, StateKind kind) {
-  std::vector<std::pair<CheckpointId, Path>> folders;
-  for (const Path& states : states_and_copies_in(context.folder, kind)) {
-    for (const auto& id : of_earlier_epochs<CheckpointId>(context, states))
-      folders.emplace_back(id, states / id.name());
-  }
-  return folders;
+void sync_names(const Context& context, std::span<const Path> folders) {
+  meet_on_site(context, checkpoint_channel);
+  if (!context.leads()) return;
+  for (const Path& each : folders) context.disk.sync_folder(each);
+}
+
+/// For a leader. False if it is broken.
+bool make_folder_of_copies(Disk& disk, const Path& folder) try {
+  if (is_broken_folder(disk, folder.parent_path())) return false;
+  disk.make_folder(folder);
+  return true;
+} catch (const BrokenFile&) {
+  return false;
+}
+
+void copy_link_on_one_site(const Context& context, PartWriter& part, const CheckpointId& id) {
+  const Path twin = copies_in(context.folder, StateKind::slices) / id.name();
+  const bool is_barred = context.leads() && (twin == context.folder_of(id, StateKind::slices) ||
+                                             !make_folder_of_copies(context.disk, twin));
+  if (holds_anywhere(context.communicator, checkpoint_channel, is_barred))
+    return keep_anchor_twice(context, id, context.rank(), StateKind::slices);
+  NewFile copy(context.disk, twin / PartName{context.rank(), true}.name());
+  copy_and_verify(part.output().read_back(part.sealed_bytes()), copy);
+  copy.publish();
+  sync_names(context, std::array{twin, twin.parent_path(), checkpoints_in(context.folder)});
 }
 
 }  // namespace
@@ -71,7 +87,8 @@ std::vector<std::pair<CheckpointId, Path>> earlier_folders(const Context& contex
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
                                        Chain chain, StateKind kind) {
   const Path folder = context.folder_of(context.id_at(step), kind);
-  context.disk.make_folder(folder);
+  if (context.leads()) context.disk.make_folder(folder);
+  meet_on_site(context, Channel::main);
   return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
                                       context.placement, context.rank(), anchor, std::move(chain));
 }
@@ -97,9 +114,8 @@ void store_link(const Context& context, PartWriter& part, Step step, const Chain
   part.seal(header_of(context, {step, step}), context.run(), {}, {});
   publish_with_copies(context, part.output(), {window}, chain);
   const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
-  context.disk.sync_folder(folder);
-  if (context.leads()) context.disk.sync_folder(folder.parent_path());
-  keep_anchor_twice(context, context.id_at(step), context.rank(), StateKind::slices);
+  sync_names(context, std::array{folder, folder.parent_path()});
+  if (context.sites.count() == 1) copy_link_on_one_site(context, part, context.id_at(step));
 }
 
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
@@ -109,11 +125,12 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
   part->seal(header_of(context, tail_range), context.run(), counts, tail);
   if (!publish_with_copies(context, part->output(), copying, part->chain())) {
     part.reset();
-    remove_own_files(context, id, StateKind::checkpoint);
+    Removal removal(context);
+    removal.add_own(id, StateKind::checkpoint);
+    removal.carry_out(checkpoint_channel);
     return std::nullopt;
   }
-  context.disk.sync_folder(context.folder_of(id));
-  if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
+  sync_names(context, std::array{context.folder_of(id), checkpoints_in(context.folder)});
   return id;
 }
 
@@ -147,69 +164,6 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
               context.keeps_record() && mark.held == 0 && mark.saved > 0, context.secrets});
   }
   context.communicator.barrier(checkpoint_channel);
-}
-
-void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind, bool may_be_anchor) {
-  const Path folder = context.folder_of(id, kind);
-  discard(context.disk, folder / PartName{context.rank()}.name());
-  for (const Rank rank : context.ring.ever_copied_to(context.rank()))
-    discard(context.disk, folder / PartName{rank, true}.name());
-  discard(context.disk, folder);  // the last process to get here succeeds
-  if (context.sites.count() > 1 || !may_be_anchor) return;
-  for (const Path& each : {folder, copies_in(context.folder, kind) / id.name()}) {
-    for (const bool copy : {false, true}) discard(context.disk, each / PartName{context.rank(), copy}.name());
-    discard(context.disk, each);
-  }
-}
-
-void remove_earlier_checkpoints(const Context& context,
-                                const std::function<bool(const CheckpointId&)>& outdated, StateKind kind) {
-  if (!context.leads()) return;
-  for (const auto& [id, folder] : earlier_folders(context, kind)) {
-    if (!outdated(id)) continue;
-    discard(context.disk, folder);  // If it is a link, what that leads to may be another run's.
-    for (const std::string& name : list_unless_broken(context.disk, folder)) {
-      if (PartName::parse(name) || ApartNote::parse(name) || writer_of_unfinished(name, id))
-        discard(context.disk, folder / name);
-    }
-    discard(context.disk, folder);
-  }
-}
-
-void remove_earlier_probes(const Context& context) {
-  if (!context.leads()) return;
-  // Releases up to 0.5.1 put a second probe into the record.
-  for (const Path& folder : {checkpoints_in(context.folder), record_in(context.folder)}) {
-    for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, folder))
-      discard(context.disk, folder / probe.name());
-  }
-}
-
-void remove_unfinished_files(const Context& context) {
-  if (!context.leads()) return;
-  Disk& disk = context.disk;
-  for (const StateKind kind : all_state_kinds) {
-    for (const auto& each : earlier_folders(context, kind)) {
-      const CheckpointId& id = each.first;
-      const Path& folder = each.second;
-      std::vector<std::string> names = list_unless_broken(disk, folder);
-      std::erase_if(names, [&](const std::string& name) {
-        const bool is_left_over = writer_of_unfinished(name, id).value_or(context.epoch) < context.epoch;
-        if (is_left_over) discard(disk, folder / name);
-        return is_left_over;
-      });
-      if (names.empty()) discard(disk, folder);  // a link would go even if its folder is not empty
-    }
-  }
-  for (const Path name : disk.list(record_in(context.folder))) {
-    if (name.extension() != unfinished_suffix) continue;
-    const auto is_earlier = [&](const auto& id) { return id && id->epoch < context.epoch; };
-    const std::string stem = name.stem();
-    if (is_earlier(SegmentId::parse(stem)) || is_earlier(SegmentId::parse(stem, Series::copy)) ||
-        is_earlier(SummaryId::parse(stem)) || is_earlier(Mark::parse(stem)) ||
-        is_earlier(MeetingNote::parse(stem)))
-      discard(disk, record_in(context.folder) / name);
-  }
 }
 
 }  // namespace spikemux::checkpoint

@@ -6,10 +6,11 @@
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/files/segment_list.hpp"
+#include "checkpoint/saving/removal.hpp"
 
 namespace spikemux::checkpoint {
 
-/// With an `anchor`, for brief items.
+/// On Channel::main. With an `anchor`, for brief items.
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
                                        Chain chain = {}, StateKind kind = StateKind::checkpoint);
 /// For this process's part. `tail_range` ends at the checkpoint's step.
@@ -42,19 +43,5 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 /// The witness hears of it first, with the `history` of a new checkpoint.
 void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders,
                    std::optional<Digest> history);
-
-/// Removes this process's files of a checkpoint of this epoch. On one site, only an anchor has a copy.
-void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind,
-                      bool may_be_anchor = false);
-
-/// Removes the checkpoints of earlier epochs for which `outdated` is true.
-void remove_earlier_checkpoints(const Context& context,
-                                const std::function<bool(const CheckpointId&)>& outdated,
-                                StateKind kind = StateKind::checkpoint);
-
-/// Removes what earlier epochs began to write and never finished.
-void remove_unfinished_files(const Context& context);
-/// Only once this epoch has its marks. Until then, a probe may be all that shows a disk to be up to date.
-void remove_earlier_probes(const Context& context);
 
 }  // namespace spikemux::checkpoint

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/files/sealed_file.hpp"
-#include "checkpoint/saving/commit.hpp"
+#include "checkpoint/saving/removal.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -33,13 +34,22 @@ bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckp
   return id.step > newest.id.step || is_first || is_kept(id, StateKind::checkpoint, newest, older, reserve);
 }
 
-void remove_other_bases(const Context& context, const SavedCheckpoint& newest, const Reserve& reserve) {
-  remove_earlier_checkpoints(
-      context,
+void add_other_bases(Removal& removal, const SavedCheckpoint& newest, const Reserve& reserve) {
+  removal.add_earlier(
       [&](const CheckpointId& id) {
         return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
       },
       StateKind::base);
+}
+
+void add_leftovers(Removal& removal, const Context& context, const SavedCheckpoint& newest,
+                   const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  removal.add_earlier(
+      [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
+  removal.add_earlier(
+      [&](const CheckpointId& id) { return !is_kept(id, StateKind::slices, newest, older, reserve); },
+      StateKind::slices);
+  add_other_bases(removal, newest, reserve);
 }
 
 void remove_passed_notes(const Context& context, Step saved) {
@@ -70,23 +80,21 @@ std::vector<NeededState> states_needed_by(const std::optional<SavedCheckpoint>& 
 
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
-  remove_earlier_checkpoints(
-      context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
-  remove_earlier_checkpoints(
-      context,
-      [&](const CheckpointId& id) { return !is_kept(id, StateKind::slices, newest, older, reserve); },
-      StateKind::slices);
-  remove_other_bases(context, newest, reserve);
+  Removal removal(context);
+  add_leftovers(removal, context, newest, older, reserve);
+  removal.carry_out(Channel::main);
   remove_passed_notes(context, newest.id.step);
 }
 
 void remove_before(const Context& context, const SavedCheckpoint& newest,
                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
-  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+  Removal removal(context);
+  removal.add_earlier([&](const CheckpointId& id) {
     const bool lies_between = older && id.step >= older->id.step && id.step < newest.id.step;
     return !lies_between && !is_needed(context, id, newest, older, reserve);
   });
-  remove_other_bases(context, newest, reserve);
+  add_other_bases(removal, newest, reserve);
+  removal.carry_out(Channel::main);
 }
 
 Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)
@@ -98,21 +106,24 @@ void Retention::keep(const SavedCheckpoint& newest) {
   const std::optional<SavedCheckpoint> older = std::exchange(newest_, newest);
   own_.push_back(newest.id);
   has_anchors_ = has_anchors_ || newest.is_brief;
+  Removal removal(context_);
   std::erase_if(own_, [&](const CheckpointId& id) {
     if (is_needed(context_, id, newest, older, reserve_)) return false;
-    remove_own_files(context_, id, StateKind::checkpoint, has_anchors_);
+    removal.add_own(id, StateKind::checkpoint, has_anchors_);
     return true;
   });
   if (newest.chain.contains(newest.id, StateKind::slices)) own_links_.push_back(newest.id);
   std::erase_if(own_links_, [&](const CheckpointId& id) {
     if (is_kept(id, StateKind::slices, newest, older, reserve_)) return false;
-    remove_own_files(context_, id, StateKind::slices, true);
+    removal.add_own(id, StateKind::slices, true);
     return true;
   });
   if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {
-    remove_own_files(context_, *older->base, StateKind::base);
+    removal.add_own(*older->base, StateKind::base);
   }
-  remove_leftovers(context_, newest, older, reserve_);
+  add_leftovers(removal, context_, newest, older, reserve_);
+  removal.carry_out(checkpoint_channel);
+  remove_passed_notes(context_, newest.id.step);
 }
 
 }  // namespace spikemux::checkpoint

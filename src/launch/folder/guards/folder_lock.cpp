@@ -1,7 +1,8 @@
 // Each lock is one byte of the file, which stays empty: one that a member holds while it enters or changes
 // the folder, one byte for each member, and far behind them one for each possible command, which its members
 // hold together. Then comes one for each possible folder, since a copy by hard links shares the file.
-// Last come the signs of life of the member that holds the first.
+// Then come those of the members that have done a Task, and last the signs of life of those that hold the
+// first.
 #include "launch/folder/guards/folder_lock.hpp"
 
 #include <fcntl.h>
@@ -85,6 +86,8 @@ Misplaced overtaken(const Path& folder) {
                   folder.string()));
 }
 
+LockRange lock_after(FolderLock::Task task) { return {first_sign - 1 - static_cast<int>(task), 1}; }
+
 LockRange folder_lock(const Inode& folder) {
   return {first_folder + static_cast<std::int64_t>(folder.number % first_folder), 1};
 }
@@ -122,15 +125,20 @@ class SignsOfLife {
 }  // namespace
 
 FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
-                       const std::function<void(FolderLock&)>& on_entry, const Patience& patience)
+                       const std::function<void(FolderLock&)>& on_entry, const Patience& patience,
+                       const std::function<bool()>& can_follow)
     : FolderLock(folder, member, patience) {
   command_ = command;
   bool entered = false;
   const auto enter = [&] {
-    open_and_lock([&] {
-      entered = try_enter();
-      if (entered) on_entry(*this);
-    });
+    open_and_lock(
+        [&] {
+          entered = try_enter();
+          if (!entered) return;
+          on_entry(*this);
+          try_lock(file_, lock_after(Task::entering), LockMode::shared);
+        },
+        {Task::entering, can_follow});
     return entered;
   };
   keep_trying(wait_for_dying, enter);
@@ -152,46 +160,61 @@ FolderLock::FolderLock(Path folder, Rank member, const Patience& patience)
 void FolderLock::if_unused(const Path& folder, const Patience& patience,
                            const std::function<void()>& change) {
   FolderLock lock(folder, 0, patience);
-  lock.open_and_lock([&] {
-    if (lock.alone()) change();
-  });
+  lock.open_and_lock(
+      [&] {
+        if (lock.alone()) change();
+      },
+      {});
 }
 
-void FolderLock::open_and_lock(const std::function<void()>& change) {
+void FolderLock::open_and_lock(const std::function<void()>& change, const Following& following) {
   bool is_current = false;
   for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
     file_ = open_lock_file(folder_);
     opened_folder_ = hold_open(folder_);
-    with_change_lock([&] {
-      is_current = holds_folder() && !leave_to_other_folder();
-      if (is_current) change();
-    });
+    file_inode_ = Inode(file_, lock_file(folder_));
+    folder_inode_ = Inode(opened_folder_, folder_);
+    with_change_lock(
+        [&] {
+          is_current = holds_folder() && !leave_to_other_folder();
+          if (is_current) change();
+        },
+        following);
   }
 }
 
-void FolderLock::exclusively(const std::function<void()>& change) {
-  with_change_lock([&] {
-    check_folder();
-    for (const char* name : own_folders) require_no_link(folder_, folder_ / name);
-    change();
-  });
+void FolderLock::exclusively(const std::function<void()>& change, const Following& following) {
+  with_change_lock(
+      [&] {
+        check_folder();
+        for (const char* name : own_folders) require_no_link(folder_, folder_ / name);
+        change();
+        if (following.can_follow) try_lock(file_, lock_after(following.task), LockMode::shared);
+      },
+      following);
 }
 
 void FolderLock::begin_tenure() {
   tenure_.emplace(folder_, member_, [this] {
     // It may have slept since it took the locks.
-    if (!try_lock(file_, change_lock, LockMode::exclusive) || !try_enter()) throw overtaken(folder_);
+    if (!try_lock(file_, change_lock, mode()) || !try_enter()) throw overtaken(folder_);
     return alone();
   });
 }
 
 void FolderLock::close() { try_lock(file_, closed_lock, LockMode::shared); }
 
-void FolderLock::await_change_lock() {
+LockMode FolderLock::mode() const { return follows_ ? LockMode::shared : LockMode::exclusive; }
+
+void FolderLock::await_change_lock(const Following& following) {
+  const auto take = [&] {
+    follows_ = following.can_follow && locked_by_another(file_, lock_after(following.task));
+    return try_lock(file_, change_lock, mode());
+  };
   LimitedWait silent(patience_.with_silent, patience_.speaks);
   LimitedWait busy(patience_.with_busy, false);
   std::int64_t last_sign = 0;
-  for (Duration pause = 200us; !try_lock(file_, change_lock, LockMode::exclusive); pause = longer(pause)) {
+  for (Duration pause = 200us; !take(); pause = longer(pause)) {
     const std::int64_t sign = lock_of_another(file_, {first_sign, 0}).value_or(0);
     if (sign / signs_of_a_member != last_sign / signs_of_a_member) busy.start_anew();
     if (sign != std::exchange(last_sign, sign)) silent.start_anew();
@@ -207,23 +230,29 @@ void FolderLock::await_change_lock() {
   }
 }
 
-void FolderLock::with_change_lock(const std::function<void()>& change) {
-  await_change_lock();
-  const auto leave = [](const Descriptor* file) { unlock(*file, change_lock); };
-  const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
-  const SignsOfLife signs(file_, member_);
-  forget_missing_names(folder_);
-  change();
+void FolderLock::with_change_lock(const std::function<void()>& change, const Following& following) {
+  {
+    await_change_lock(following);
+    const auto leave = [](FolderLock* lock) {
+      unlock(lock->file_, change_lock);
+      lock->follows_ = false;
+    };
+    const std::unique_ptr<FolderLock, decltype(leave)> inside(this, leave);
+    const SignsOfLife signs(file_, member_);
+    forget_missing_names(folder_);
+    if (!follows_ || following.can_follow()) return change();
+  }
+  with_change_lock(change, {});
 }
 
-bool FolderLock::alone() const { return !locked_by_another(file_, {first_member, 0}); }
+// One that follows counts as having come before the other left, so that no two do what only a lone one may.
+bool FolderLock::alone() const { return !follows_ && !locked_by_another(file_, {first_member, 0}); }
 
 void FolderLock::leave() { unlock(file_, {first_member, 0}); }
 
 // Both are kept open, so that no new file or folder can get their numbers.
 bool FolderLock::holds_folder() const {
-  return Inode(lock_file(folder_)).is(Inode(file_, lock_file(folder_))) &&
-         Inode(folder_).is(Inode(opened_folder_, folder_));
+  return Inode(lock_file(folder_)).is(file_inode_.value()) && Inode(folder_).is(folder_inode_.value());
 }
 
 bool FolderLock::has_lost_folder() const try { return !holds_folder(); } catch (const ReadFailure&) {

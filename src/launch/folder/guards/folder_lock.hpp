@@ -4,7 +4,9 @@
 #include <functional>
 #include <optional>
 
+#include "base/reading.hpp"
 #include "launch/folder/guards/tenure.hpp"
+#include "launch/system/file_locks.hpp"
 #include "launch/system/open_files.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
@@ -24,11 +26,21 @@ class FolderLock {
     bool outwaits_commands = false;
   };
 
+  /// What every member does to the folder.
+  enum class Task { entering, storing_options };
+  /// Once one member has done a task, the others *follow* it side by side, and not one at a time.
+  struct Following {
+    Task task;
+    /// Whether the task would now change only this member's own files. Asked while nothing else changes.
+    std::function<bool()> can_follow;
+  };
+
   /// Makes the folder if it is missing. `command` is equal for all members, and `member` differs. `on_entry`
-  /// runs before another member can enter.
+  /// runs before another member can enter, unless both follow.
   /// Throws InputError if the folder is in use by another command, or by the same member of this one.
   FolderLock(const Path& folder, Digest command, Rank member,
-             const std::function<void(FolderLock&)>& on_entry, const Patience& patience);
+             const std::function<void(FolderLock&)>& on_entry, const Patience& patience,
+             const std::function<bool()>& can_follow = {});
 
   /// Runs `change` unless a command is in the folder. One that comes meanwhile waits for it.
   static void if_unused(const Path& folder, const Patience& patience, const std::function<void()>& change);
@@ -42,7 +54,7 @@ class FolderLock {
 
   /// Runs `change` while no other member enters or changes the folder. It sees all that they did before.
   /// Throws DiskError if one of the run's folders has become a link.
-  void exclusively(const std::function<void()>& change);
+  void exclusively(const std::function<void()>& change, const Following& following = {});
   /// Meaningful inside exclusively().
   bool alone() const;
   /// Inside exclusively(): no longer counts as a member, so that the last to leave finds itself alone.
@@ -58,9 +70,10 @@ class FolderLock {
 
  private:
   FolderLock(Path folder, Rank member, const Patience& patience);
-  void open_and_lock(const std::function<void()>& change);
-  void await_change_lock();
-  void with_change_lock(const std::function<void()>& change);
+  void open_and_lock(const std::function<void()>& change, const Following& following);
+  LockMode mode() const;
+  void await_change_lock(const Following& following);
+  void with_change_lock(const std::function<void()>& change, const Following& following);
   bool leave_to_other_folder();
   bool try_enter();
 
@@ -69,6 +82,9 @@ class FolderLock {
   Patience patience_;
   Descriptor opened_folder_;
   Descriptor file_;
+  std::optional<Inode> file_inode_;
+  std::optional<Inode> folder_inode_;
+  bool follows_ = false;
   Digest command_ = 0;
   std::optional<Tenure> tenure_;
 };

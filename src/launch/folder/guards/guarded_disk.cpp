@@ -1,9 +1,16 @@
 #include "launch/folder/guards/guarded_disk.hpp"
 
+#include <atomic>
+#include <chrono>
+
 #include "launch/folder/guards/links.hpp"
 
 namespace spikemux::launch {
 namespace {
+
+/// It lies in a folder that its own epoch has just made, after a check. No other run has a folder of that
+/// name, and no other process writes a file of that name. So it can replace nothing, whenever it is written.
+bool is_draft_of_part(const Path& file) { return file.native().ends_with(".state.tmp"); }
 
 class GuardedDisk final : public Disk {
  public:
@@ -15,6 +22,7 @@ class GuardedDisk final : public Disk {
 
   // A mark counts by its name, and this process may be paused for long between the check and the call.
   std::unique_ptr<File> create(const Path& file) override try {
+    if (is_draft_of_part(file)) return checked_if_failing(file, [&] { return disk_->create(file); });
     check(file);
     auto created = disk_->create(file);
     undo_if_misplaced(file);
@@ -40,13 +48,14 @@ class GuardedDisk final : public Disk {
   }
 
   void rename(const Path& from, const Path& to) override {
+    if (is_draft_of_part(from)) return checked_if_failing(from, [&] { disk_->rename(from, to); });
     check(from);
     if (to.parent_path() != from.parent_path()) check(to);
     disk_->rename(from, to);
   }
 
   void remove(const Path& path) override {
-    check(path);
+    path.extension() == ".state" ? check_for_parts(path) : check(path);
     disk_->remove(path);
   }
 
@@ -66,6 +75,26 @@ class GuardedDisk final : public Disk {
     require_no_link(folder_, path.parent_path());
   }
 
+  /// A save's removals come in a row, and one look at the folder serves for all.
+  void check_for_parts(const Path& part) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - parts_checked_.load() > std::chrono::milliseconds(100)) {
+      check_folder_();
+      parts_checked_ = now;
+    }
+    if (!is_plainly_inside(opened_folder_, part.parent_path().lexically_relative(folder_)))
+      require_no_link(folder_, part.parent_path());
+  }
+
+  /// A check that fails names the cause better than the call.
+  template <class Change>
+  std::invoke_result_t<Change> checked_if_failing(const Path& path, const Change& change) const try {
+    return change();
+  } catch (const DiskError&) {
+    check(path);
+    throw;
+  }
+
   void undo_if_misplaced(const Path& made) const try { check(made); } catch (const DiskError& error) {
     // If the check has only failed, another rank may be about to write in a new folder.
     const bool is_shown = dynamic_cast<const Misplaced*>(&error) != nullptr;
@@ -76,6 +105,8 @@ class GuardedDisk final : public Disk {
   Path folder_;
   std::function<void()> check_folder_;
   std::function<void(const DiskError&)> on_failed_creation_;
+  Descriptor opened_folder_ = hold_open(folder_);
+  std::atomic<std::chrono::steady_clock::time_point> parts_checked_{};
   std::unique_ptr<Disk> disk_ = make_system_disk();
 };
 

@@ -1,7 +1,12 @@
 #include "launch/folder/guards/links.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdint>
 
 #include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
@@ -91,6 +96,14 @@ void require_no_link(const Path& folder, const Path& path) {
     throw Misplaced(
         fmt::format("{} has become a link or a mount; nothing is written through it", inside.string()));
   }
+}
+
+bool is_plainly_inside(const Descriptor& folder, const Path& relative) {
+  // The kernel's open_how, which older headers lack. Its flags refuse mounts, links and ways out.
+  const std::array<std::uint64_t, 3> how = {O_PATH | O_CLOEXEC, 0, 0x01 | 0x04 | 0x08};
+  constexpr long openat2 = 437;  // on every processor
+  return static_cast<bool>(
+      Descriptor(static_cast<int>(syscall(openat2, folder.get(), relative.c_str(), how.data(), sizeof how))));
 }
 
 void require_target(const Path& link) {

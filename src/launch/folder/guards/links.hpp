@@ -2,6 +2,7 @@
 // mount inside it: what lies behind one may be another run's, as in a copy that has kept the link.
 #pragma once
 
+#include "base/reading.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {
@@ -17,6 +18,8 @@ void refuse_links(const Path& folder);
 
 /// While a command works. Throws Misplaced if `path`, or a folder between it and the run's, has become one.
 void require_no_link(const Path& folder, const Path& path);
+/// Whether one call shows that this would pass. False also before Linux 5.6.
+bool is_plainly_inside(const Descriptor& folder, const Path& relative);
 
 /// For readers, which follow links. Throws InputError if it is a link that leads nowhere.
 void require_target(const Path& link);

@@ -73,7 +73,9 @@ Session::Session(Request request, Group group, bool reference)
     if (lock.alone() && searches_on_entry) refuse_links(job_.folder);
     enter(lock);
   };
-  lock_.emplace(job_.folder, group_.command, group_.member, on_entry, patience());
+  // Otherwise it may set up the run.
+  const auto can_follow = [&] { return group_.member != 0 && readable_manifest(job_.folder); };
+  lock_.emplace(job_.folder, group_.command, group_.member, on_entry, patience(), can_follow);
   branch_point_.reset();
   inspect_folder();
   if (!wanted_ || request_.resume_if_started) given_options_ = request_.options;

@@ -497,7 +497,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     if (const std::string shortage = shortage_for_copy(job_.folder, budget); !shortage.empty())
       throw InputError(shortage);
   }
-  lock_->exclusively([&] {
+  const auto store_options = [&] {
     if (has_gone_on(agreed)) return;
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
@@ -511,7 +511,12 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     if (!reference_) write_spare_manifest(job_.folder, agreed, *disk_);
     remember_command(agreed.options);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_, *disk_);
-  });
+  };
+  const auto is_stored = [&, text = to_text(agreed)] {
+    return is_known_to_hold(manifest_file(job_.folder), text) &&
+           is_known_to_hold(spare_manifest_file(job_.folder), text) && !is_there(report_file(job_.folder));
+  };
+  lock_->exclusively(store_options, {FolderLock::Task::storing_options, is_stored});
   has_stored_options_ = true;
   found_probes_ = probes_in(job_.folder);
   if (reference_ || group_.member != 0) return;
