@@ -93,7 +93,8 @@ bool set_aside_if_broken(const Path& folder, const HostOptions& host_options) {
     });
   };
   try {
-    if (host_options.hosts.empty() || !is_broken() || !can_be_replaced(folder, host_options)) return false;
+    // In this order, since a shared folder has files of each machine, and is never replaced.
+    if (host_options.hosts.empty() || !can_be_replaced(folder, host_options) || !is_broken()) return false;
   } catch (const DiskError&) {  // The command's own reads will tell of it.
     return false;
   }
