@@ -61,6 +61,9 @@ struct Past {
   std::function<const SpikeTrains*()> next_spikes;
   Slices stored = all_slices;  ///< Those that `base` has. The others are as the stage before has left them.
   Slices needed = all_slices;  ///< Those to bring forward. A later stage has the others stored.
+  /// The items that were stored at `step` with its spikes: brief ones, or some slices. They have what
+  /// Replayer::keep_since() asked for.
+  ItemReader* end = nullptr;
   const Past* next = nullptr;  ///< Only outside a run: the following stage.
 };
 
@@ -74,6 +77,11 @@ class Replayer {
   /// After each advance(): all of this process's spikes in it, recorded or not, and each source's in step
   /// order.
   virtual std::span<const Spike> fired() const = 0;
+  /// A replay may start as early as this step. If it needs more than the spikes since, keep that in the items
+  /// of save_brief() and save_slices(), and find it in Past::end. This comes before each of those two, and
+  /// before each advance() that may have to be replayed.
+  virtual void keep_since(Step /*step*/) {}
+
   /// As Simulation::save(), without the replayable state.
   virtual void save_brief(ItemWriter& items) = 0;
   /// Collective, for each stage in turn: computes the replayable state of `past.step`. Up to a branch's first

@@ -123,6 +123,7 @@ Ballot IntervalLoop::simulate_interval() {
   const bool was_last = interval.last == last_step();
   const TimePoint began = forms_ ? scheduler_.now() : TimePoint();
   fired_.clear();
+  if (log_) simulation_.replayer()->keep_since(log_->anchor());
   const Ballot tally = simulation_.advance(interval, ballot, fired_);
   record_.insert(record_.end(), fired_.begin(), fired_.end());
   group::shrink_after_burst(fired_);

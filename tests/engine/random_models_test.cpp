@@ -15,7 +15,7 @@ namespace spikemux::sim::test {
 namespace {
 
 /// The first two have pair STDP, and differ in their wiring.
-enum class Family { by_target, by_source, declared_rules };
+enum class Family { by_target, by_source, declared_rules, protocols };
 
 constexpr const char* pair_stdp = R"(
   [[synapse_type]]
@@ -65,7 +65,8 @@ class Generator {
   Generator(std::uint64_t seed, Family family)
       : seed_(seed),
         by_source_(family == Family::by_source),
-        has_declared_rules_(family == Family::declared_rules),
+        has_protocols_(family == Family::protocols),
+        has_declared_rules_(family == Family::declared_rules || (has_protocols_ && seed % 2 == 0)),
         random_(seed) {}
 
   int between(int low, int high) { return low + static_cast<int>(random_() % (high - low + 1)); }
@@ -101,7 +102,7 @@ class Generator {
 
   Model model() {
     shortest_ms_ = one_of({0.1, 0.4, 1.5, 1.7, 3.1, 6.7, 12.8});
-    only_static_ = between(0, 1) == 0 && !has_declared_rules_;
+    only_static_ = between(0, 1) == 0 && !has_declared_rules_ && !has_protocols_;
     has_alike_weights_ = only_static_ && between(0, 2) > 0;
     std::string text = R"(
       [[synapse_type]]
@@ -119,7 +120,8 @@ class Generator {
       model = "tsodyks_synapse"
       params = { x = 0.8, y = 0.1, tau_rec = 30.0, tau_fac = 9.0 }
     )";
-    text += has_declared_rules_ ? declared_rules : pair_stdp;
+    const std::string rules = has_declared_rules_ ? declared_rules : pair_stdp;
+    text += has_protocols_ ? with_protocols(rules) : rules;
     for (int left = between(1, 4); left > 0; --left) text += population();
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
@@ -143,6 +145,34 @@ class Generator {
                                                                : 80.0;
     }
   };
+
+  std::string with_protocols(std::string types) {
+    for (std::size_t at = 0; (at = types.find("\n  params = ", at)) != std::string::npos;) {
+      const std::size_t end = types.find('\n', at + 1);
+      const std::string params = types.substr(at, end - at);
+      const int sign = params.find("Wmax = -") == std::string::npos ? 1 : -1;
+      const char* rate = params.find("Aplus") != std::string::npos ? "Aminus"
+                         : params.find("eta") != std::string::npos ? "eta"
+                                                                   : "lambda";
+      std::string keys;
+      if (between(0, 2) > 0) {
+        keys += fmt::format("\nnormalization = {{ interval = {}, {} = {}, method = '{}', {} }}",
+                            one_of({0.3, 7.1, 20.0}), one_of({"sum", "mean"}), sign * one_of({9, 50}),
+                            one_of({"scale", "shift"}), one_of({"start = 0", "start = 14.2", "stop = 40"}));
+      }
+      if (between(0, 1) == 0) {
+        keys += fmt::format(
+            "\nschedule = [{{ start = {1}, params.{0} = 0 }}, {{ start = 21.3, params.{0} = 0.03{2} }}]",
+            rate, one_of({0.1, 7.1, 20.0}),
+            params.find("Wmax") == std::string::npos
+                ? ""
+                : fmt::format(", params.Wmax = {}", sign * one_of({8, 900})));
+      }
+      types.insert(end, keys);
+      at = end + keys.size();
+    }
+    return types;
+  }
 
   std::string population() {
     Group group{
@@ -406,7 +436,8 @@ class Generator {
   }
 
   std::uint64_t seed_;
-  bool by_source_;  // Then populations span tiles, and most layouts and projections allow drawing.
+  bool by_source_;      // Then populations span tiles, and most layouts and projections allow drawing.
+  bool has_protocols_;  // Schedules and normalization.
   bool has_declared_rules_;
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
@@ -418,14 +449,15 @@ class Generator {
 
 class RandomModels : public testing::TestWithParam<Family> {};
 
-constexpr std::array family_names = {"ByTarget", "BySource", "DeclaredRules"};
+constexpr std::array family_names = {"ByTarget", "BySource", "DeclaredRules", "Protocols"};
 INSTANTIATE_TEST_SUITE_P(, RandomModels,
-                         testing::Values(Family::by_target, Family::by_source, Family::declared_rules),
+                         testing::Values(Family::by_target, Family::by_source, Family::declared_rules,
+                                         Family::protocols),
                          [](const auto& family) { return family_names[family.index]; });
 
 void for_random_seeds(const std::function<void(Generator&)>& property) {
-  setenv("RC_PARAMS", spikemux::test::is_sanitized ? "seed=2027 max_success=15" : "seed=2027 max_success=64",
-         0);
+  const bool is_brief = spikemux::test::is_sanitized || RandomModels::GetParam() >= Family::protocols;
+  setenv("RC_PARAMS", is_brief ? "seed=2027 max_success=15" : "seed=2027 max_success=64", 0);
   EXPECT_TRUE(rc::check([&] {
     Generator generator(
         *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<std::uint64_t>())),

@@ -93,7 +93,7 @@ Model with_declared_rules(std::string_view weight, const std::array<std::string_
   return model_from(text, 1500);
 }
 
-constexpr std::array<std::array<std::string_view, 3>, 3> mixed_rules = {
+constexpr std::array<std::array<std::string_view, 3>, 5> mixed_rules = {
     {{"model = 'stdp_triplet_synapse'\nparams = { tau_plus = 3.0, Kplus_triplet = 0.5, Aplus_triplet = 1e-4, "
       "Aminus = 1e-3, Wmax = 2.5 }",
       "model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.002, tau_plus = 2.0 }",
@@ -103,7 +103,21 @@ constexpr std::array<std::array<std::string_view, 3>, 3> mixed_rules = {
       "model = 'stdp_nn_restr_synapse'\nparams = { tau_plus = 2.0, Wmax = 2.5 }"},
      {"model = 'stdp_nn_pre_centered_synapse'\nparams = { tau_plus = 3.0, Kplus = 0.5, Wmax = 2.5 }",
       "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }",
-      "model = 'stdp_nn_pre_centered_synapse'\nparams = { alpha = 2.0, Wmax = 4.0 }"}}};
+      "model = 'stdp_nn_pre_centered_synapse'\nparams = { alpha = 2.0, Wmax = 4.0 }"},
+     // With rounds of normalization and phases, some of which end in the step of a checkpoint.
+     {"model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.01, tau_plus = 3.0 }\n"
+      "normalization = { interval = 10.0, sum = 12.0 }",
+      "model = 'stdp_triplet_synapse'\nparams = { Aplus_triplet = 1e-4, Aminus = 2e-3, Wmax = 2.5 }\n"
+      "normalization = { interval = 3.7, mean = 1.0, method = 'shift', start = 70.0 }",
+      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }\nnormalization = { interval = 160.0, mean = 2.0, stop "
+      "= 700.0 }"},
+     {"model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.01, tau_plus = 3.0 }\n"
+      "schedule = [{ start = 33.3, params.lambda = 0.0 }, { start = 200.0, params = { lambda = 0.02, mu = "
+      "0.1 } }]",
+      "model = 'vogels_sprekeler_synapse'\nparams = { tau = 2.0, Wmax = 2.5 }\n"
+      "schedule = [{ start = 120.1, params.alpha = 4.0 }, { start = 555.5, params.Wmax = 1.0 }]\n"
+      "normalization = { interval = 25.0, mean = 1.1 }",
+      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }\nschedule = [{ start = 410.0, params.Wmax = 1.0 }]"}}};
 
 Digest reference_digest(Model model, Step last_step) {
   model.last_step = last_step;

@@ -124,6 +124,65 @@ def test_forecasts_count_all_that_a_synapse_keeps(rule, size, tmp_path):
     )
 
 
+def with_protocol(path, keys, rule="stdp_triplet_synapse"):
+    text = write_model(path, [rule]).read_text()
+    path.write_text(text.replace("[[projection]]", keys + "\n[[projection]]"))
+    return path
+
+
+def sums_onto_targets(run):
+    listed = run.weights("stdp_triplet_synapse")
+    return np.bincount(listed["target"], listed["weight"])[1:]
+
+
+@pytest.mark.parametrize("keys", ["sum = 170.0", "mean = 17.0, method = 'shift'"])
+def test_a_round_gives_each_target_the_sum(keys, tmp_path):
+    model = with_protocol(tmp_path / "model.toml", f"normalization = {{ interval = 10.0, {keys} }}")
+    origin = spikemux.run(model, tmp_path / "origin", duration=210, processes=2, **OPTIONS)
+    assert sums_onto_targets(origin) == pytest.approx(170, rel=1e-13)
+    same = spikemux.branch(origin, tmp_path / "same", duration=400, **OPTIONS)
+    assert spikemux.compare(same, spikemux.reference(model, tmp_path / "reference")) and spikemux.verify(
+        origin
+    )
+    stop = {"synapse_type.stdp_triplet_synapse.normalization.stop": 300}
+    free = spikemux.branch(origin, tmp_path / "free", duration=400, set=stop, **OPTIONS)
+    assert sums_onto_targets(free).std() > 0.1
+    assert spikemux.rehearse(model, processes=2, threads=1, rate=20)["rehearsal"]["weight_bytes"] == 2400
+
+
+def test_a_schedule_does_what_a_branch_does(tmp_path):
+    schedule = "schedule = [{ start = 210.0, params = { Aminus = 0.5 } }]"
+    run = spikemux.run(with_protocol(tmp_path / "phases.toml", schedule), tmp_path / "run", **OPTIONS)
+    origin = spikemux.run(
+        with_protocol(tmp_path / "plain.toml", ""), tmp_path / "origin", duration=210, **OPTIONS
+    )
+    change = {"synapse_type.stdp_triplet_synapse.params.Aminus": 0.5}
+    branch = spikemux.branch(origin, tmp_path / "branch", duration=400, set=change, **OPTIONS)
+    assert run.report()["weights_digest"] == branch.report()["weights_digest"]
+    assert sums_onto_targets(run).mean() < sums_onto_targets(origin).mean()
+    with pytest.raises(spikemux.InputError, match="its schedule has set another value"):
+        spikemux.branch(run, tmp_path / "late", duration=500, set=change)
+
+
+@pytest.mark.parametrize(
+    "keys, message",
+    [
+        ("normalization = { interval = 10.0 }", "either sum or mean"),
+        ("normalization = { interval = 0.0, sum = 1 }", "interval must be above 0"),
+        ("normalization = { interval = 1.0, sum = -1 }", "sum must be above 0"),
+        ("schedule = [{ start = 5.0, params.tau_plus = 1 }]", "cannot change tau_plus"),
+        ("schedule = [{ start = 5.0, params.Wmax = -1 }]", "cannot change the sign"),
+        (
+            "schedule = [{ start = 5.0, params = {} }, { start = 5.0, params = {} }]",
+            "later than the one before",
+        ),
+    ],
+)
+def test_a_wrong_protocol_is_refused(keys, message, tmp_path):
+    with pytest.raises(spikemux.InputError, match=message):
+        spikemux.plan(with_protocol(tmp_path / "model.toml", keys), processes=1, threads=1)
+
+
 def test_stored_runs_stay_valid(whole):
     """A run is known by these, so no later list of rules or way of computing them may change them."""
     report = whole.report()
@@ -137,7 +196,11 @@ cells = nest.Create("iaf_psc_exp", 4, {"I_e": [400.0, 500.0, 700.0, 1500.0]})
 for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_synapse":
     nest.Connect(cells, cells, syn_spec={"synapse_model": model, "weight": 20.0})
 nest.Connect(cells, nest.Create("spike_recorder"))
+nest.Normalize("stdp_triplet_synapse", 0.7, mean=30.0)
 nest.Simulate(100.4)
+assert abs(sum(nest.GetConnections(synapse_model="stdp_triplet_synapse").weight) - 16 * 30) < 1
+nest.Normalize("stdp_triplet_synapse", None)
+nest.Normalize("stdp_nn_pre_centered_synapse", 25.1, sum=50.0, method="shift")
 cells.tau_minus_triplet = 20.0
 nest.GetConnections(synapse_model="static_synapse").weight = 40.0
 nest.Simulate(100)

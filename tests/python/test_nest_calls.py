@@ -176,7 +176,9 @@ def test_the_names_and_signatures_are_those_of_nest():
         (nest.math, own.math),
         (nest.logic, own.logic),
     ]:
-        for name in (name for name in mine.__all__ if inspect.isfunction(getattr(mine, name))):
+        for name in (
+            name for name in {*mine.__all__} - {"Normalize"} if inspect.isfunction(getattr(mine, name))
+        ):
             keywords = [list(inspect.signature(getattr(each, name)).parameters) for each in (real, mine)]
             assert keywords[0] == keywords[1], name
 

@@ -28,6 +28,7 @@ class NestModel:
     original: str  # The built-in model, if this one is a copy.
     rules: ValueRules
     defaults: Table
+    normalization: Table | None = None  # As in a model file.
 
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""

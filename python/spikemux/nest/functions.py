@@ -12,6 +12,7 @@ import numpy as np
 from ..interrupts import handlers_put_off
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
+from ..nest_rules.synapses import is_learning, synapse_rules
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .backends import default_options, foreign_keys
@@ -98,6 +99,28 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         # Nodes keep the defaults with which they were created.
         with changing_model(lambda: dict(found.defaults) if found.rules.role == "synapse" else None):
             _set_defaults(found, values)
+
+
+def Normalize(
+    model: str,
+    interval: float | None,
+    *,
+    sum: float | None = None,
+    mean: float | None = None,
+    method: str = "scale",
+    start: float | None = None,
+    stop: float | None = None,
+) -> None:
+    """NEST has no such function. It takes the keys of a model file's normalization, and None ends one."""
+    found = current().catalog.synapse(model)
+    if not is_learning(synapse_rules()[found.original].model):
+        raise NESTError(f"{model} does not learn, so its weights cannot be normalized")
+    if interval is not None and (sum is None) == (mean is None):
+        raise NESTError("a normalization needs either sum or mean")
+    given = {"interval": interval, "sum": sum, "mean": mean, "start": start, "stop": stop}
+    keys: Table = {key: float(value) for key, value in given.items() if value is not None}
+    with changing_model(lambda: found.normalization):
+        found.normalization = None if interval is None else keys | {"method": str(method)}
 
 
 def _require_single_values(model: NestModel, params: Any) -> None:

@@ -77,10 +77,17 @@ class Wiring:
             common = {key: link.value(key) for key in link.rules.common if key in link.rules.parameters}
             params = dict(self._params[name]) | common
             if name != "static_synapse":
-                types.append(
-                    {COMMENT: link.line, "name": name, "model": link.rules.model, "params": params or None}
-                )
+                keys = {COMMENT: link.line, "name": name, "model": link.rules.model, "params": params or None}
+                types.append(keys | self._normalization_keys(link))
         return types
+
+    def _normalization_keys(self, link: Link) -> Table:
+        synapse = link.synapse
+        if synapse.normalization is None:
+            return {}
+        if sum(parts[0].link.synapse is synapse for parts in self.parts.values()) > 1:
+            raise unsupported(f"normalizing {synapse.name} while its connections differ in their parameters")
+        return {"normalization": synapse.normalization}
 
     def declared_parts(self) -> list[list[Part]]:
         """Beside `synapse_types`."""

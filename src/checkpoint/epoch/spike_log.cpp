@@ -108,6 +108,7 @@ void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
     ItemWriter& stored;
   } items(*this, stored);
   file_all();
+  host.keep_since(anchor_);
   slices == 0 ? host.save_brief(items) : host.save_slices(slices, items);
 }
 

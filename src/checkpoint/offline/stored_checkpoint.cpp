@@ -206,6 +206,7 @@ struct BriefCheckpoint {
 
   void add_first_stage(Past past, AllItems& logged) {
     if (!stages.empty()) past.next = &stages.front().past;
+    past.end = &sliced.emplace_back(logged);
     Stage& stage = stages.emplace_front(Stage{std::move(past)});
     stage.past.next_spikes = [&stage, &logged] { return next_spikes(stage, logged); };
   }

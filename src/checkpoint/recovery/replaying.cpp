@@ -57,6 +57,8 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, PartRea
   std::optional<WithoutTrains> sliced;
   past.base = base;
   if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);
+  WithoutTrains end(logged);
+  past.end = &end;
   past.next_spikes = [&] { return gatherer.next(); };
   host.replay(past);
   return log;

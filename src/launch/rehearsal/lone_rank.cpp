@@ -1,6 +1,6 @@
 #include "launch/rehearsal/lone_rank.hpp"
 
-#include "simulator/engine/state/weight_samplers.hpp"
+#include "simulator/engine/state/exchange_cuts.hpp"
 
 namespace spikemux::launch {
 
@@ -33,7 +33,7 @@ void LoneRank::prepare(Interval interval, Activity activity) {
   }
   for (Interval exchange{0, interval.first - 1}; exchange.last < interval.last;) {
     exchange = {exchange.last + 1, interval.last};
-    exchange.last = sim::first_weight_sample(model_, exchange).value_or(interval.last);
+    exchange.last = sim::end_of_exchange(model_, exchange);
     others_.prepare(exchange, maker_.make(exchange, activity));
   }
 }

@@ -97,8 +97,9 @@ void leave_names_to_latest_stimuli(toml::table& document) {
   }
 }
 
-std::vector<SynapseTypeSpec> synapse_types_in(const toml::table& document) {
+std::vector<SynapseTypeSpec> synapse_types_in(const toml::table& document, double step_ms) {
   ModelDraft draft;
+  draft.model.step_ms = step_ms;
   read_synapse_types({document, "the model"}, draft);
   return std::move(draft.model.synapse_types);
 }
@@ -131,7 +132,8 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     double& largest = changed.learned_ranges[static_cast<SynapseType>(type)];
     largest = std::max(largest, range);
   };
-  std::vector<SynapseTypeSpec> types = synapse_types_in(document);
+  const double step_ms = document["simulation"]["step_ms"].value_or(Model().step_ms);
+  std::vector<SynapseTypeSpec> types = synapse_types_in(document, step_ms);
   LogReader log(best_log_in(copy));
   for (auto entry = log.next(); entry && log.place().goal.passed < step; entry = log.next()) {
     if (entry->kind == EntryKind::weights) {
@@ -148,7 +150,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     apply_gains(edit, types, document, changed);
     if (!changes_types) continue;
     for (std::size_t type = 0; type < types.size(); ++type) note_range(type, learned_range(types[type]));
-    types = synapse_types_in(document);
+    types = synapse_types_in(document, step_ms);
   }
   leave_names_to_latest_stimuli(document);
   // A copy of the first text lacks the changes.

@@ -158,6 +158,8 @@ void Edit::read_network(const Model& model) {
     SynapseTypeSpec& own = network.synapse_types[at + 1];
     if (++type; type->name != own.name || type->model.index() != own.model.index())
       table.refuse("a synapse type keeps its name and model");
+    if (!own.schedule.empty() || !type->schedule.empty())
+      table.refuse("a type with a schedule cannot be edited");
     if (!renewal_.synapse_types) keep_learned_ranges(network);
     own = *type;
     renewal_.synapse_types = true;

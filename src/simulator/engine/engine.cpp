@@ -7,8 +7,10 @@
 #include "simulator/engine/drawn/drawn_delivery.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
 #include "simulator/engine/state/chosen_synapses.hpp"
+#include "simulator/engine/state/exchange_cuts.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/neuron_items.hpp"
+#include "simulator/engine/state/normalizing.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
 #include "simulator/engine/state/weight_samplers.hpp"
 #include "simulator/engine/stopwatch.hpp"
@@ -53,7 +55,8 @@ class Engine::Impl final : public Replayer {
         network_(model, communicator, workers, options),
         input_(network_.geometry(), network_.grid(), workers, network_.synapses_by_port()),
         neurons_(network_, workers, input_),
-        items_(network_, workers, neurons_, input_),
+        normalizing_(network_, workers),
+        items_(network_, workers, neurons_, input_, normalizing_.factors()),
         weight_samplers_(network_, workers, neurons_.samples()),
         late_rows_(workers.size(), network_.geometry().shares_work && network_.row_types().has_late_rows(),
                    options.delivery.late_rows),
@@ -107,15 +110,16 @@ class Engine::Impl final : public Replayer {
     });
   }
 
-  void save(ItemWriter& items, Slices slices) {
+  void save(ItemWriter& items, Slices slices, bool serves_replay) {
     deliver_all();
-    if (!items_.save(items, slices)) on_overflow_();
+    if (!items_.save(items, slices, serves_replay)) on_overflow_();
   }
 
   bool learns() const { return neurons_.history() != nullptr; }
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
-  void save_brief(ItemWriter& items) override { save(items, 0); }
+  void keep_since(Step step) override { normalizing_.keep_since(step, input_.now()); }
+  void save_brief(ItemWriter& items) override { save(items, 0, true); }
   /// journal/slices-on-a-slow-network.md and learning-rules.md have the measured ratios.
   std::optional<Duration> replay_time() const override {
     const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
@@ -123,14 +127,14 @@ class Engine::Impl final : public Replayer {
   }
   bool has_slices() const override { return true; }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
-  void save_slices(Slices slices, ItemWriter& items) override { save(items, slices); }
+  void save_slices(Slices slices, ItemWriter& items) override { save(items, slices, true); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
   void replay(const Past& past) override {
     is_mid_replay_ = true;
     weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }
   void make_whole(ItemReader& brief, ItemWriter& whole) override {
-    add_weights_to_items(network_, workers_, brief, whole);
+    weight_replay_.add_weights_to_items(network_, workers_, brief, whole);
   }
   std::optional<Digest> weights_digest(Step step) {
     if (!learns() || is_mid_replay_ || step != input_.now()) return std::nullopt;
@@ -138,18 +142,20 @@ class Engine::Impl final : public Replayer {
     return digest_of_weights(network_, workers_);
   }
 
-  /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
+  /// A weight is sampled or normalized once all spikes up to its step have passed, so that takes an exchange
+  /// of its own.
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     const Stopwatch stopwatch(advance_time_);
     neurons_.samples().begin(interval);
     fired_in_interval_.clear();
     for (;;) {
       const std::optional<Step> sampled = first_weight_sample(model_, interval);
-      const Step last = sampled.value_or(interval.last);
+      const Step last = learns() ? end_of_exchange(model_, interval) : interval.last;
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
       if (learns() || model_.held_steps > 0)
         fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
-      if (sampled) {
+      end_step(last);
+      if (sampled == last) {
         deliver_all();
         const Stopwatch sampling(sample_time_);
         weight_samplers_.sample(last);
@@ -176,13 +182,21 @@ class Engine::Impl final : public Replayer {
 
   Ballot pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {
     const Stopwatch stopwatch(advance_time_);
-    trim_if_due(interval);
     neurons_.note_sent(0, fired, input_.now());
-    workers_.run([&](Worker worker) { offer_rows(worker); });
-    const Ballot tally = network_.exchange().exchange(interval, fired, ballot);
-    undelivered_ = true;
-    deliver_all();
-    return tally;
+    for (std::vector<Spike> some;; some.clear()) {
+      const Interval steps = {interval.first, end_of_exchange(model_, interval)};
+      std::ranges::copy_if(fired, std::back_inserter(some), [&](Spike spike) {
+        return steps.first <= spike.step && spike.step <= steps.last;
+      });
+      trim_if_due(steps);
+      workers_.run([&](Worker worker) { offer_rows(worker); });
+      const Ballot tally = network_.exchange().exchange(steps, some, ballot);
+      undelivered_ = true;
+      deliver_all();
+      end_step(steps.last);
+      if (steps.last == interval.last) return tally;
+      interval.first = steps.last + 1;
+    }
   }
 
   const Placement& placement() const { return network_.placement(); }
@@ -285,6 +299,17 @@ class Engine::Impl final : public Replayer {
     });
   }
 
+  /// What happens to the learning synapses between this step's spikes and the next's.
+  void end_step(Step step) {
+    if (!learns() || next_stop(model_, step) != step) return;
+    deliver_all();
+    const TimePoint start = std::chrono::steady_clock::now();
+    normalizing_.make_rounds(step);
+    network_.follow_schedules(step + 1);
+    const Duration taken = std::chrono::steady_clock::now() - start;
+    for (Times& each : times_) each.deliver += taken;
+  }
+
   /// Before the interval's spikes are delivered.
   void trim_if_due(Interval interval) {
     if (!learns() || interval.last / steps_between_trims == (interval.first - 1) / steps_between_trims)
@@ -305,6 +330,8 @@ class Engine::Impl final : public Replayer {
       neurons_.complete_history(worker);
     });
     input_.restart_at(step);
+    normalizing_.forget();
+    network_.follow_schedules(step + 1);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
     earlier_digest_ = 0;
@@ -447,6 +474,7 @@ class Engine::Impl final : public Replayer {
   Network network_;
   PortInputs input_;
   Neurons neurons_;
+  Normalizing normalizing_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;
   WeightReplay weight_replay_;
@@ -508,7 +536,7 @@ Engine::~Engine() = default;
 Digest Engine::connect() { return impl_->connect(); }
 void Engine::reset() { impl_->reset(); }
 void Engine::load(Step step, ItemReader& items) { impl_->load(step, items, false); }
-void Engine::save(ItemWriter& items) { impl_->save(items, all_slices); }
+void Engine::save(ItemWriter& items) { impl_->save(items, all_slices, false); }
 Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   return impl_->advance(interval, ballot, record);
 }

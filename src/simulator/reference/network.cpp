@@ -1,5 +1,7 @@
 #include "simulator/reference/network.hpp"
 
+#include "simulator/dynamics/learning/normalizer.hpp"
+
 namespace spikemux::sim::reference {
 
 Network::Network(const Model& model, const InputGrid& grid, const Wiring& wiring, Subset subset, bool audit)
@@ -32,8 +34,49 @@ std::span<const Spike> Network::advance(Step step) {
 
 void Network::deliver(std::span<const Spike> spikes) {
   for (const Spike spike : spikes) {
+    pass_until(spike.step - 1);
     if (adjacency_.has_synapses(spike.source)) deliver(spike);
   }
+}
+
+template <class Visit>
+void Network::for_each_state(Visit visit) {
+  for (SourceId source = 0; source < model_.neurons(); ++source) {
+    SynapseState* state = adjacency_.states_of(source);
+    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+      if (has_state(model_, grid_, synapse.type)) visit(source, synapse, *state++);
+    }
+  }
+}
+
+void Network::pass_until(Step step) {
+  while (stdp_ && passed_ < step) {
+    ++passed_;
+    for (SynapseType type = 0; const SynapseTypeSpec& spec : model_.synapse_types) {
+      if (spec.normalization && spec.normalization->has_round_in(passed_)) normalize(type);
+      if (std::ranges::count(spec.schedule, passed_, &RulePhase::start) > 0)
+        phases_.insert_or_assign(type, spec.in_step(passed_ + 1));
+      ++type;
+    }
+  }
+}
+
+const SynapseTypeSpec& Network::present_type(SynapseType type) const {
+  const auto phase = phases_.find(type);
+  return phase != phases_.end() ? phase->second : model_.synapse_types[type];
+}
+
+void Network::normalize(SynapseType type) {
+  const Normalizer normalizer(present_type(type));
+  std::vector<WeightSum> sums(subset_.size());
+  for_each_state([&](SourceId /*source*/, const Synapse& synapse, const SynapseState& state) {
+    if (synapse.type == type) normalizer.add(state.weight, sums[synapse.target]);
+  });
+  std::vector<double> factors(sums.size());
+  std::ranges::transform(sums, factors.begin(), [&](const WeightSum& sum) { return normalizer.factor(sum); });
+  for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
+    if (synapse.type == type) state.weight = normalizer.applied(factors[synapse.target], state.weight);
+  });
 }
 
 void Network::deliver(Spike spike) {
@@ -62,7 +105,7 @@ void Network::deliver(Spike spike) {
 }
 
 Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) {
-  const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
+  const SynapseTypeSpec& type = present_type(synapse.type);
   if (learns(type)) {
     double* own = adjacency_.own_of(state);
     const Learned learned = stdp_->learn(type, state.trace, step, synapse.target, synapse.delay,
@@ -80,14 +123,10 @@ Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseStat
 std::optional<Digest> Network::weights_digest() {
   if (!stdp_) return std::nullopt;
   Digest sum = 0;
-  for (SourceId source = 0; source < model_.neurons(); ++source) {
-    const SynapseState* state = adjacency_.states_of(source);
-    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
-      if (learns(model_.synapse_types[synapse.type]))
-        sum += weight_digest(source, subset_[synapse.target], state->weight);
-      if (has_state(model_, grid_, synapse.type)) ++state;
-    }
-  }
+  for_each_state([&](SourceId source, const Synapse& synapse, const SynapseState& state) {
+    if (learns(model_.synapse_types[synapse.type]))
+      sum += weight_digest(source, subset_[synapse.target], state.weight);
+  });
   return sum;
 }
 

@@ -1,6 +1,7 @@
 // A subset of a model's neurons, with all synapses onto them.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "simulator/changes/weight_edit.hpp"
@@ -21,6 +22,8 @@ class Network {
   std::span<const Spike> advance(Step step);
   /// Spikes of that step or of earlier ones, of any of the model's neurons. None may be due by now.
   void deliver(std::span<const Spike> spikes);
+  /// All spikes up to that step have been delivered. Makes the rounds of normalization that are due.
+  void pass_until(Step step);
 
   /// After the model was edited. It replaces neurons().
   void renew(const Renewal& renewal);
@@ -43,6 +46,11 @@ class Network {
 
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike);
+  void normalize(SynapseType type);
+  /// Calls visit(source, synapse, state) for each one that has a state.
+  template <class Visit>
+  void for_each_state(Visit visit);
+  const SynapseTypeSpec& present_type(SynapseType type) const;
   /// Passes a spike through a synapse with state, and returns its weight.
   Weight transmit(const Synapse& synapse, Step step, SynapseState& state);
 
@@ -56,6 +64,8 @@ class Network {
   EarlierInput earlier_;
   std::vector<double> rests_;
   Step now_ = 0;
+  Step passed_ = 0;
+  std::map<SynapseType, SynapseTypeSpec> phases_;  // of the schedules that have begun
   std::vector<bool> is_parrot_;
   std::optional<Stdp> stdp_;
   std::vector<Spike> fired_;

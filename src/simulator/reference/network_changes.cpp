@@ -28,6 +28,7 @@ void Network::take_over(Network& old, const Renewal& renewal, std::span<const Sp
   stdp_ = std::move(old.stdp_);
   if (stdp_) stdp_->renew(model_, subset_);
   std::tie(now_, deliveries_, delivery_digest_) = std::tie(old.now_, old.deliveries_, old.delivery_digest_);
+  std::tie(passed_, phases_) = std::tie(old.passed_, old.phases_);
   earlier_ = old.take_pending_input(recent);
   for (SourceId source = 0; source < model_.neurons(); ++source) {
     SynapseState* state = adjacency_.states_of(source);

@@ -49,6 +49,7 @@ class Course {
 
   void pass_held(Step now) {
     network().deliver(held_);
+    network().pass_until(now);
     if (!goal_.is_release()) {
       const Step arrived = now - std::min(now, network().adjacency().max_delay());
       recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, arrived, {}, &Spike::step));

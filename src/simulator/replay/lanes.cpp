@@ -98,8 +98,23 @@ HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, Decay decay) {
   }
 }
 
+/// Those that come before the next spike of the lane's source.
+HWY_INLINE void pass_rounds(const ReplayedRounds& rounds, Lanes& lanes, std::size_t i) {
+  lanes.weights[i] =
+      rounds.pass(lanes.positions[i], lanes.rounds[i], lanes.sources.ends[i], lanes.weights[i]);
+  lanes.round_steps[i] = rounds.step_of(lanes.rounds[i]);
+}
+
+HWY_NOINLINE void pass_due_rounds(const ReplayedRounds& rounds, Lanes& lanes) {
+  for (std::size_t i = 0; i < lanes.size; i += width) {
+    const auto is_due = hn::Lt(hn::Load(d, &lanes.round_steps[i]), hn::Load(d, &lanes.sources.ends[i]));
+    for (std::uint32_t due = bits_of(d, is_due, width); due != 0; due &= due - 1)
+      pass_rounds(rounds, lanes, i + std::countr_zero(due));
+  }
+}
+
 /// Reads the sources' gaps, and lets the synapses leave that have passed their last spike.
-HWY_NOINLINE void end_turn(Lanes& lanes) {
+HWY_NOINLINE void end_turn(const ReplayedRounds& rounds, Lanes& lanes) {
   const std::size_t size = lanes.size;
   std::size_t vacancies = 0;
   for (std::size_t i = 0; i < size; i += width) {
@@ -113,6 +128,7 @@ HWY_NOINLINE void end_turn(Lanes& lanes) {
                &lanes.vacant[vacancies]);
     vacancies += hwy::PopCount(done);
   }
+  if (rounds.any()) pass_due_rounds(rounds, lanes);
   while (vacancies > 0 && lanes.vacant[vacancies - 1] >= static_cast<std::int32_t>(size)) --vacancies;
   for (const std::int32_t i : std::span(lanes.vacant).first(vacancies))
     lanes.homes[i]->value = lanes.weights[i];
@@ -121,7 +137,7 @@ HWY_NOINLINE void end_turn(Lanes& lanes) {
 
 void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
   const auto copy = [=](auto&... arrays) { ((arrays[to] = arrays[from]), ...); };
-  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions);
+  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions, lanes.rounds, lanes.round_steps);
   for (Lanes::Gaps* gaps : {&lanes.sources, &lanes.targets})
     copy(gaps->addresses, gaps->starts, gaps->ends, gaps->traces);
 }
@@ -146,12 +162,12 @@ void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& t
               return short_exp2(d, hn::PromoteTo(d, hn::Load(as_many_ints, &ages[i])) * exponent);
             });
   }
-  end_turn(lanes);
 }
 
-HWY_NOINLINE void take_turn(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
-                            Lanes& lanes) {
-  visit_pair_stdp(type, [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
+HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+  visit_pair_stdp(targets.type(type),
+                  [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
+  end_turn(targets.rounds(type), lanes);
 }
 
 /// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
@@ -183,7 +199,7 @@ void fetch_gaps(const Gap* first) {
 
 }  // namespace
 
-void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes) {
   std::array<const Gap*, Lanes::most_waiting + lead> found;
   const ReplayTargets::TargetGaps* all = targets.gaps().data();
@@ -191,6 +207,8 @@ void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& tar
     found[nth] = first_gap(all[waiting[nth].target], waiting[nth]);
   std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
   std::for_each_n(found.begin(), lead, fetch_gaps);
+  const ReplayedRounds& rounds = targets.rounds(type);
+  const bool has_rounds = rounds.any();
   std::size_t vacancies = lanes.vacancies;
   for (std::size_t nth = 0; nth < waiting.size(); ++nth) {
     while (HWY_UNLIKELY(vacancies == 0)) {
@@ -217,12 +235,16 @@ void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& tar
     lanes.delays[i] = delay;
     lanes.homes[i] = weight;
     lanes.positions[i] = waiting[nth].target;
+    if (has_rounds) {
+      lanes.rounds[i] = 0;
+      pass_rounds(rounds, lanes, i);
+    }
     fetch_gaps(found[nth + lead]);
   }
   lanes.vacancies = vacancies;
 }
 
-void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
   for (;;) {
     while (lanes.vacancies > 0) copy_lane(lanes, --lanes.size, lanes.vacant[--lanes.vacancies]);
     if (lanes.size == 0) return;
@@ -239,12 +261,12 @@ namespace spikemux::sim {
 HWY_EXPORT(admit);
 HWY_EXPORT(empty_lanes);
 
-void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes) {
   if (!waiting.empty()) HWY_DYNAMIC_DISPATCH(admit)(type, step_ms, targets, waiting, lanes);
 }
 
-void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
   HWY_DYNAMIC_DISPATCH(empty_lanes)(type, step_ms, targets, lanes);
 }
 

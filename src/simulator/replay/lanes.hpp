@@ -37,6 +37,9 @@ struct alignas(line_bytes) Lanes {
   Array<double> delays;
   Array<WeightInRecord*> homes;
   Array<std::uint32_t> positions;
+  // Only if there are any ReplayedRounds: each one's next, and the step of that.
+  Array<std::uint32_t> rounds;
+  Array<double> round_steps;
   /// Whole vectors are written past their end.
   Array<std::int32_t> vacant;
   std::size_t vacancies = 0;
@@ -44,9 +47,9 @@ struct alignas(line_bytes) Lanes {
 };
 
 /// Takes turns until all of `waiting` have a lane.
-void admit(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes);
 /// Takes turns until all have left.
-void empty_lanes(const SynapseTypeSpec& type, double step_ms, const ReplayTargets& targets, Lanes& lanes);
+void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes);
 
 }  // namespace spikemux::sim

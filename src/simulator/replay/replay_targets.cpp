@@ -6,7 +6,11 @@
 namespace spikemux::sim {
 
 ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons, std::size_t parts)
-    : neurons_(neurons),
+    : model_(model),
+      neurons_(neurons),
+      factors_(model, neurons.size()),
+      types_(model.synapse_types),
+      rounds_(types_.size()),
       history_(model, neurons),
       targets_(neurons.size()),
       gaps_(parts),
@@ -20,6 +24,17 @@ std::span<const double> ReplayTargets::exponents() const { return history_.impl(
 void ReplayTargets::load(std::uint32_t position, ByteView history) {
   ByteReader in(history);
   if (!in.empty()) history_.load(position, in);
+}
+
+void ReplayTargets::load_factors(std::uint32_t position, const Past& past, ByteView item) {
+  factors_.load(position, item, RoundFactors::count(model_, past.base_step, past.step));
+}
+
+void ReplayTargets::begin(Interval steps, Step last_of_stage) {
+  for (SynapseType type = 0; type < types_.size(); ++type) {
+    types_[type] = model_.synapse_types[type].in_step(steps.first);
+    rounds_[type] = {type, types_[type], steps, factors_, last_of_stage, neurons_.size()};
+  }
 }
 
 void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes) {

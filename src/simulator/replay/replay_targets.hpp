@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/dynamics/learning/synapses.hpp"
+#include "simulator/replay/replayed_rounds.hpp"
 #include "spikemux/large_array.hpp"
 #include "spikemux/replay.hpp"
 
@@ -32,16 +33,24 @@ class ReplayTargets {
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
   };
 
-  /// At step 0. Keeps `neurons`.
+  /// At step 0. Keeps `model` and `neurons`.
   ReplayTargets(const Model& model, std::span<const SourceId> neurons, std::size_t parts);
 
   /// Takes StoredNeuron::history.
   void load(std::uint32_t position, ByteView history);
+  /// Takes a neuron's item of `past.step`, if it has learning synapses and the model has_normalization().
+  void load_factors(std::uint32_t position, const Past& past, ByteView item);
+  /// Before the parts take the spikes of these steps, which lie in one phase.
+  void begin(Interval steps, Step last_of_stage);
   /// Forgets the earlier spikes outside `needed`, and takes the next.
   void take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes);
 
   /// Makes a table of decays if the targets allow one, which pays from about a million deliveries.
   void tabulate_decays();
+
+  /// Both for the steps that have begun.
+  const SynapseTypeSpec& type(SynapseType type) const { return types_[type]; }
+  const ReplayedRounds& rounds(SynapseType type) const { return rounds_[type]; }
 
   /// Both by position.
   std::span<const TargetGaps> gaps() const { return targets_; }
@@ -58,7 +67,11 @@ class ReplayTargets {
   }
 
  private:
+  const Model& model_;
   std::span<const SourceId> neurons_;
+  RoundFactors factors_;
+  std::vector<SynapseTypeSpec> types_;
+  std::vector<ReplayedRounds> rounds_;  // by type
   SpikeHistory history_;
   // Synapses read both at random, so small pages would cost a page walk for each.
   LargeArray<TargetGaps> targets_;

@@ -22,7 +22,7 @@ void RowReplayer::add(const LearningRow& row) {
   }
   KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
-  if (known.first_gap == 0) return;
+  if (known.first_gap == 0) return targets_.rounds(row.type).pass_all(row);
   const Gap* const source = &source_gaps_[known.first_gap];
   const ReplayTargets::TargetGaps* const gaps = targets_.gaps().data();
   const LearningRow own = row;  // which the stores cannot alias
@@ -38,8 +38,7 @@ void RowReplayer::add(const LearningRow& row) {
 }
 
 void RowReplayer::admit_waiting() {
-  admit(model_.synapse_types[type_], model_.step_ms, targets_,
-        {waiting_.data(), std::exchange(waiting_count_, 0)}, lanes_);
+  admit(type_, model_.step_ms, targets_, {waiting_.data(), std::exchange(waiting_count_, 0)}, lanes_);
 }
 
 RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
@@ -48,7 +47,7 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
   if (type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
     finish_pair_stdp();
     type_ = type;
-    visit_pair_stdp(model_.synapse_types[type_],
+    visit_pair_stdp(targets_.type(type_),
                     [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
     source_gaps_.reserve(std::max(usual_source_gaps, gaps));
   }
@@ -83,7 +82,7 @@ void RowReplayer::finish() {
 
 void RowReplayer::finish_pair_stdp() {
   admit_waiting();
-  empty_lanes(model_.synapse_types[type_], model_.step_ms, targets_, lanes_);
+  empty_lanes(type_, model_.step_ms, targets_, lanes_);
   source_gaps_.clear();
   known_.assign(replay_window, {});
 }

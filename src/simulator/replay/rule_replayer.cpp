@@ -11,7 +11,8 @@ constexpr std::size_t usual_passages = 1 << 15;
 void RuleReplayer::add(const LearningRow& row) {
   KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
-  if (known.first == known.end) return;
+  const ReplayedRounds& rounds = targets_.rounds(row.type);
+  if (known.first == known.end) return rounds.pass_all(row);
 
   const double previous = passages_[known.first].before.last_step;
   for (std::size_t i = 0; i < row.targets.size(); ++i) {
@@ -22,7 +23,8 @@ void RuleReplayer::add(const LearningRow& row) {
     while (gap[-1].end > std::max(0.0, previous - delay)) --gap;
     WeightInRecord& home = row.weights[i];
     const Learned learned = {home.value, rule_->state.own ? own_after(home).value : 0};
-    lanes_.push_back({&home, learned, gap, delay, row.targets[i], known.first, known.end, false});
+    lanes_.push_back({&home, learned, gap, delay, row.targets[i], known.first, known.end, 0, false});
+    if (rounds.any()) pass_rounds(lanes_.back());
   }
 }
 
@@ -50,6 +52,9 @@ void RuleReplayer::finish() {
 void RuleReplayer::take_turn() {
   pass_target_spikes();
   pass_source_spikes();
+  if (targets_.rounds(type_).any()) {
+    for (Lane& lane : lanes_) pass_rounds(lane);
+  }
   for (std::size_t i = lanes_.size(); i-- > 0;) {
     if (lanes_[i].passage != lanes_[i].end) continue;
     lanes_[i].home->value = lanes_[i].learned.weight;
@@ -57,6 +62,11 @@ void RuleReplayer::take_turn() {
     lanes_[i] = lanes_.back();
     lanes_.pop_back();
   }
+}
+
+void RuleReplayer::pass_rounds(Lane& lane) const {
+  const double step = lane.passage != lane.end ? passages_[lane.passage].step : ReplayedRounds::never;
+  lane.learned.weight = targets_.rounds(type_).pass(lane.position, lane.round, step, lane.learned.weight);
 }
 
 RuleReplayer::Lane& RuleReplayer::load(std::size_t i) {
@@ -90,7 +100,7 @@ void RuleReplayer::pass_target_spikes() {
     while (!pairs && is_targets_turn(lane)) ++lane.target;  // One call stands for all that do not pair.
   }
   columns_.source_traces.fall(size);
-  columns_.pass_target_spikes(model_.synapse_types[type_], size);
+  columns_.pass_target_spikes(targets_.type(type_), size);
   store(size);
 }
 
@@ -118,7 +128,7 @@ void RuleReplayer::pass_source_spikes() {
   for (FallingTraces* traces :
        {&columns_.source_traces, &columns_.second_source_traces, &columns_.target_traces})
     traces->fall(size);
-  columns_.pass_source_spikes(model_.synapse_types[type_], size);
+  columns_.pass_source_spikes(targets_.type(type_), size);
   store(size);
 }
 

@@ -39,6 +39,7 @@ class RuleReplayer {
     std::uint32_t position;
     std::uint32_t passage;
     std::uint32_t end;
+    std::uint32_t round;  ///< The next of the ReplayedRounds.
     bool has_paired;
   };
 
@@ -46,6 +47,8 @@ class RuleReplayer {
   void take_turn();
   void pass_target_spikes();
   void pass_source_spikes();
+  /// Those before its source's next spike.
+  void pass_rounds(Lane& lane) const;
   /// Both between a chosen lane and its column. The first returns the lane.
   Lane& load(std::size_t i);
   void store(std::size_t size);

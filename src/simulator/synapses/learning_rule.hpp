@@ -28,6 +28,13 @@ struct DeclaredTrace {
   Counting counting = Counting::all;
 };
 
+struct WeightRange {
+  double clamp(double weight) const { return std::min(high, std::max(low, weight)) + 0.0; }  // never -0
+
+  double low = 0;
+  double high = 0;
+};
+
 struct RuleState {
   /// Its time constant sets the stdp_horizon().
   DeclaredTrace source;

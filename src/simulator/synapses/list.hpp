@@ -12,11 +12,14 @@
 // dynamics/learning/stdp_equations-inl.hpp.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
+#include "simulator/synapses/normalization.hpp"
 #include "simulator/synapses/static_synapse.hpp"
 #include "simulator/synapses/stdp_nn_synapses.hpp"
 #include "simulator/synapses/stdp_pl_synapse_hom.hpp"
@@ -34,10 +37,28 @@ using SynapseModel =
                  BoundedStdpSynapseHom, VogelsSprekelerSynapse, StdpTripletSynapse, StdpNnSymmSynapse,
                  StdpNnRestrSynapse, StdpNnPreCenteredSynapse>;
 
+/// The parameters for the sources' spikes after `start`. They differ in no time constant or initial value.
+struct RulePhase {
+  Step start = 0;
+  SynapseModel model;
+};
+
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {
+  /// With the parameters that hold in that step, and no schedule.
+  SynapseTypeSpec in_step(Step step) const {
+    SynapseTypeSpec now = *this;
+    for (const RulePhase& phase : std::exchange(now.schedule, {})) {
+      if (phase.start < step) now.model = phase.model;
+    }
+    return now;
+  }
+
   std::string name;
   SynapseModel model;
+  // Only if it learns.
+  std::vector<RulePhase> schedule = {};  ///< By ascending start.
+  std::optional<Normalization> normalization = {};
 };
 
 /// Each model with its defaults.
@@ -157,6 +178,12 @@ inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
     }
   });
   return bound;
+}
+
+/// Of a type that learns.
+inline WeightRange weight_range(const SynapseTypeSpec& type) {
+  const double bound = bound_of(type).value_or(std::numeric_limits<double>::infinity());
+  return {std::min(bound, 0.0), std::max(bound, 0.0)};
 }
 
 /// Of a type that learns: the time constant of the source's trace with which the target's spikes pair.

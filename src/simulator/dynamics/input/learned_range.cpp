@@ -20,7 +20,12 @@ double with_initial_weights(const Model& model, const Projection& projection) {
 
 double learned_range(const SynapseTypeSpec& type) {
   const std::optional<double> bound = bound_of(type);
-  return bound && synapse_parameter(type.model, "lambda") != 0 ? std::abs(*bound) : 0;
+  const bool is_frozen = synapse_parameter(type.model, "lambda") == 0 && !type.normalization;
+  double range = bound && !is_frozen ? std::abs(*bound) : 0;
+  if (!bound && type.normalization) range = type.normalization->goal;
+  for (const RulePhase& phase : type.schedule)
+    range = std::max(range, learned_range(SynapseTypeSpec{"", phase.model, {}, type.normalization}));
+  return range;
 }
 
 double learned_range(const Model& model, const Projection& projection) {

@@ -9,7 +9,8 @@
 
 namespace spikemux::sim {
 
-/// What the type's learning can reach: its Wmax. 0 if it has none, or is frozen.
+/// What the type's learning can reach: its largest Wmax, or else its normalization's goal. 0 if it has
+/// neither, or is frozen.
 double learned_range(const SynapseTypeSpec& type);
 /// With the past, but without the initial weights. 0 for a projection that does not learn.
 double learned_range(const Model& model, const Projection& projection);

@@ -17,6 +17,7 @@
 #include "simulator/engine/plan/model_bytes.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/engine/state/normalizing.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
 
@@ -274,7 +275,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.neuron_bytes =
       NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons()), options.threads) +
       std::max(input_bytes(queued), ring_bytes) +
-      histories * SpikeHistory::predict_bytes(model, rate_hz * history_s);
+      histories * SpikeHistory::predict_bytes(model, rate_hz * history_s) +
+      Normalizing::predict_bytes(model, histories, workers);
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 

@@ -46,7 +46,9 @@ void Network::make_stores(Step longest_delay, const EngineOptions& options) {
   geometry_.emplace(process(longest_delay), exchange_.sharing(), grid_, options.delivery);
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
     const SynapseType model_type = row_types_.model_type(type);
-    const SynapseTypeSpec& spec = model_.synapse_types[model_type];
+    const SynapseTypeSpec& given = model_.synapse_types[model_type];
+    const SynapseTypeSpec& spec =
+        given.schedule.empty() ? given : scheduled_.try_emplace(model_type, given).first->second;
     stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_), slot_count(type),
                          blocks_ ? blocks_->source_count(type) : exchange_.row_count(type),
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));

@@ -2,6 +2,7 @@
 // blocks'.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -41,6 +42,10 @@ class Network {
   /// Both by row type.
   std::span<const TypeBounds> bounds() const { return bounds_; }
   std::span<SynapseStore> stores() { return stores_; }
+  /// Gives the stores' types the parameters that their schedules have in that step.
+  void follow_schedules(Step step) {
+    for (auto& [type, present] : scheduled_) present.model = model_.synapse_types[type].in_step(step).model;
+  }
 
   /// Whether a row type's records hold just what their targets are to add.
   bool has_plain_weights(SynapseType type) const;
@@ -129,6 +134,7 @@ class Network {
   double shortest_part_due_ = infinity;
   Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;
+  std::map<SynapseType, SynapseTypeSpec> scheduled_;  // by the model's type
   std::vector<SynapseStore> stores_;
   std::vector<std::uint32_t> learning_onto_;
   std::vector<std::uint32_t> owns_onto_;  // empty unless the model has_own_values()

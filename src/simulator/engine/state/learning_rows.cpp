@@ -17,9 +17,11 @@ SourceRange within_window(SourceRange sources, SourceId window) {
 
 }  // namespace
 
-LearningRows::LearningRows(Network& network, Slices slices) : network_(network), slices_(slices) {
+LearningRows::LearningRows(Network& network, Slices slices, std::optional<SynapseType> only)
+    : network_(network), slices_(slices) {
   for (SynapseType type = 0; type < network.stores().size(); ++type) {
-    if (!learns(network.stores()[type].type())) continue;
+    if (!learns(network.stores()[type].type()) || (only && network.row_types().model_type(type) != only))
+      continue;
     network.blocks() != nullptr ? add_claims(type) : types_.push_back(type);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "simulator/engine/rows/network.hpp"
 #include "simulator/replay/row_replayer.hpp"
@@ -14,7 +15,8 @@ class LearningRows {
  public:
   using Visit = std::function<void(const LearningRow&)>;
 
-  LearningRows(Network& network, Slices slices);
+  /// Of all learning types of the model, or `only` one.
+  LearningRows(Network& network, Slices slices, std::optional<SynapseType> only = {});
 
   /// Before each pass but the first.
   void rewind() { next_claim_ = 0; }

@@ -5,19 +5,22 @@
 
 namespace spikemux::sim {
 
-NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input)
+NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input,
+                         RoundFactors& factors)
     : network_(network),
       share_(network.share()),
       workers_(workers),
       neurons_(neurons),
       input_(input),
+      factors_(factors),
       keeps_spikes_(spikes_give_input(network.model())),
       scratch_(workers.size()) {
   for (Port port = 0; port < input.size(); ++port)
     stored_input_.emplace_back(network.geometry(), network.grid(), network.model().sum_keys, input[port]);
 }
 
-bool NeuronItems::save(ItemWriter& items, Slices slices) {
+bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay) {
+  has_factors_ = serves_replay && factors_.any();
   const Step now = input_.now();
   saves_link_ = slices != 0 && slices != all_slices;
   saved_volleys_.reset();
@@ -63,11 +66,13 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   }
   neurons_.traces().save(position, out);
   if (network_.learning_onto(position) > 0) neurons_.history()->save(position, out);
+  if (network_.learning_onto(position) > 0 && has_factors_) factors_.save(position, out);
   if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
   items.add(neuron, item);
 }
 
 void NeuronItems::load(ItemReader& items, bool is_brief) {
+  has_factors_ = is_brief && factors_.any();
   sums_loaded_at_ = 0;
   const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     load_neuron(worker, index, weights, items);
@@ -87,6 +92,8 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   for (Port port = 0; port < ports; ++port) stored_input_[port].load(worker, position, in);
   neurons_.traces().load(position, in);
   if (network_.learning_onto(position) > 0) neurons_.history()->load(position, in);
+  if (network_.learning_onto(position) > 0 && has_factors_)
+    factors_.load(position, in.raw(RoundFactors::stored_bytes(in.rest())));
   if (keeps_spikes_ && !in.empty()) {
     neurons_.in_flight().load(worker, neuron, input_.now(), in);
   } else if (sums_loaded_at_ != input_.now()) {

@@ -2,22 +2,23 @@
 //
 // An item is the neuron's learning weights, its state, each port's pending sums, its traces and its history.
 // If its spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has
-// no weights. One with only some slices serves a replay, and has no sums.
+// no weights. One with only some slices serves a replay, and has no sums. Both end with any RoundFactors.
 #pragma once
 
 #include <atomic>
 
 #include "simulator/engine/neurons/neurons.hpp"
 #include "simulator/engine/state/stored_input.hpp"
+#include "simulator/replay/round_factors.hpp"
 
 namespace spikemux::sim {
 
 class NeuronItems {
  public:
-  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input);
+  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input, RoundFactors& factors);
 
   /// All spikes must have passed their synapses. Returns whether all pending sums are exact.
-  bool save(ItemWriter& items, Slices slices);
+  bool save(ItemWriter& items, Slices slices, bool serves_replay);
   /// The pending input must be empty, and at the items' step. What the spikes in flight bring is not added.
   void load(ItemReader& items, bool is_brief);
   /// Goes back to step 0.
@@ -38,6 +39,8 @@ class NeuronItems {
   Workers& workers_;
   Neurons& neurons_;
   PortInputs& input_;
+  RoundFactors& factors_;
+  bool has_factors_ = false;               // in the items that are being saved or loaded
   std::vector<StoredInput> stored_input_;  // by port
   bool keeps_spikes_;
   bool saves_link_ = false;

@@ -9,6 +9,7 @@
 #include "simulator/engine/state/learning_rows.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/given_weights.hpp"
+#include "simulator/replay/phases.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
@@ -75,6 +76,16 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
   });
 }
 
+void load_factors(Network& network, Workers& workers, const Past& past, ReplayTargets& targets) {
+  skip_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> /*none*/) {
+    const std::uint32_t position = position_of(network, worker, index);
+    if (network.learning_onto(position) == 0) return;
+    Bytes item;
+    past.end->read(network.share().neurons()[position], item);
+    targets.load_factors(position, past, item);
+  });
+}
+
 }  // namespace
 
 void draw_first_weights(const Model& model, Network& network, Workers& workers) {
@@ -122,28 +133,37 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
+  items_have_factors_ = has_normalization(model);
+  if (RoundFactors::count(model, past.base_step, past.step) > 0)
+    load_factors(network, workers, past, targets);
   if (is_last) list_room_ = {};
   LearningRows rows(network, past.needed);
   std::vector<Interval> needed;
-  while (const SpikeTrains* spikes = past.next_spikes()) {
+  while (const SpikeTrains* all = past.next_spikes()) {
     targets.tabulate_decays();
-    workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
-    workers.run([&](Worker worker) {
-      RowReplayer replayer(model, sources, targets, *spikes);
-      rows.pass(worker, [&](const LearningRow& row) { replayer.add(row); });
-      replayer.finish();
-    });
-    rows.rewind();
-    if (spikes->steps().last < past.step || !is_last) needed = sources.pass(*spikes, past.needed, workers);
+    for (const auto& spikes : cut_into_phases(model, *all)) {
+      targets.begin(spikes->steps(), past.step);
+      workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
+      workers.run([&](Worker worker) {
+        RowReplayer replayer(model, sources, targets, *spikes);
+        rows.pass(worker, [&](const LearningRow& row) { replayer.add(row); });
+        replayer.finish();
+      });
+      rows.rewind();
+      if (spikes->steps().last < past.step || !is_last) needed = sources.pass(*spikes, past.needed, workers);
+    }
   }
   if (!is_last) sources_.emplace(std::move(sources));
 }
 
-void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole) {
+void WeightReplay::add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
+                                        ItemWriter& whole) const {
   read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
     Bytes without;
     brief.read(neuron, without);
+    if (items_have_factors_ && !weights.empty())
+      without.resize(without.size() - RoundFactors::stored_bytes(without));
     ByteReader in(without);
     read_weight_list(in, {});
     Bytes item;

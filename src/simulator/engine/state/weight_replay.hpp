@@ -17,13 +17,14 @@ class WeightReplay {
   void run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                  bool are_first);
 
+  /// After the last stage. A brief item is a whole one whose list of weights is empty, with any RoundFactors.
+  void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole) const;
+
  private:
+  bool items_have_factors_ = false;  // those of the last stage
   std::optional<ReplaySources> sources_;
   LargeArray<double> list_room_;
 };
-
-/// A brief item is a whole one whose list of weights is empty.
-void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole);
 
 /// This process's term of the sum of weight_digest() over all learning synapses.
 Digest digest_of_weights(Network& network, Workers& workers);

@@ -5,6 +5,7 @@
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/model/members.hpp"
+#include "simulator/replay/phases.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
@@ -32,8 +33,8 @@ class StoredWeights {
       : model_(model), type_(type), checkpoint_(open_checkpoint(disk, folder)) {
     if (!checkpoint_.past) stages_.push_back({{step(), step(), checkpoint_.items.get(), {}}});
     for (const Past* past = checkpoint_.past.get(); past != nullptr; past = past->next) {
-      Stage& stage = stages_.emplace_back(Stage{*past, past->next_spikes()});
-      if (stage.spikes != nullptr) load_sources(stage);
+      Stage& stage = stages_.emplace_back(Stage{*past});
+      if (const SpikeTrains* spikes = past->next_spikes()) add_phases(*spikes, stage);
     }
   }
 
@@ -68,7 +69,7 @@ class StoredWeights {
     }
     for (const Stage& stage : stages_) {
       std::optional<ReplayTargets> replayed;
-      if (stage.spikes != nullptr) replayed.emplace(model_, targets, 1);
+      if (!stage.phases.empty()) replayed.emplace(model_, targets, 1);
       for (std::uint32_t nth = 0; stage.past.base != nullptr && nth < targets.size(); ++nth) {
         Bytes item;
         stage.past.base->read(targets[nth], item);
@@ -77,7 +78,14 @@ class StoredWeights {
                      learned[nth]);
         if (replayed) replayed->load(nth, stored.history);
       }
-      if (replayed) replay(stage, *replayed, lists, marks, learned);
+      if (!replayed) continue;
+      for (std::uint32_t nth = 0; has_rounds(stage.past) && nth < targets.size(); ++nth) {
+        if (lists[nth].empty()) continue;
+        Bytes item;
+        stage.past.end->read(targets[nth], item);
+        replayed->load_factors(nth, stage.past, item);
+      }
+      for (const Phase& phase : stage.phases) replay(stage.past, phase, *replayed, lists, marks, learned);
     }
     for (std::size_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = learned[nth][i].weight;
@@ -85,17 +93,32 @@ class StoredWeights {
   }
 
  private:
+  struct Phase {
+    std::shared_ptr<const SpikeTrains> spikes;
+    ReplaySources sources;  // before those
+  };
+
   struct Stage {
     Past past;
-    const SpikeTrains* spikes = nullptr;  // null if there is nothing to replay
-    std::optional<ReplaySources> sources = {};
+    std::vector<Phase> phases = {};  // none if there is nothing to replay
   };
   /// A target's learned_doubles() of the types before this one and of those after it, by slice.
   using OtherSynapses = std::array<std::array<std::size_t, slice_count>, 2>;
 
-  void load_sources(Stage& stage) const {
-    ReplaySources& sources = stage.sources.emplace(model_);
-    if (stage.past.base == nullptr) return;
+  bool has_rounds(const Past& past) const {
+    return RoundFactors::count(model_, past.base_step, past.step) > 0;
+  }
+
+  void add_phases(const SpikeTrains& spikes, Stage& stage) const {
+    ReplaySources sources(model_);
+    if (stage.past.base != nullptr) load_sources(stage, sources);
+    for (const auto& part : cut_into_phases(model_, spikes)) {
+      if (!stage.phases.empty()) sources.pass(*stage.phases.back().spikes, all_slices, *make_thread_pool(1));
+      stage.phases.push_back({part, sources});
+    }
+  }
+
+  void load_sources(const Stage& stage, ReplaySources& sources) const {
     const NeuronRange range = traced_sources(model_)[type_];
     Bytes item;
     for (SourceId source = range.first; range.contains(source); ++source) {
@@ -125,14 +148,15 @@ class StoredWeights {
     }
   }
 
-  void replay(const Stage& stage, ReplayTargets& targets, const ConnectionLists& lists, const Marks& marks,
-              std::span<std::vector<Learned>> learned) const {
-    targets.take(0, {}, *stage.spikes);
-    RowReplayer replayer(model_, stage.sources.value(), targets, *stage.spikes);
+  void replay(const Past& past, const Phase& phase, ReplayTargets& targets, const ConnectionLists& lists,
+              const Marks& marks, std::span<std::vector<Learned>> learned) const {
+    targets.begin(phase.spikes->steps(), past.step);
+    targets.take(0, {}, *phase.spikes);
+    RowReplayer replayer(model_, phase.sources, targets, *phase.spikes);
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) {
         const Connection& each = lists[nth][i];
-        if (is_chosen(marks[nth], i) && is_in(stage.past.needed, each.source))
+        if (is_chosen(marks[nth], i) && is_in(past.needed, each.source))
           replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&learned[nth][i]}});
       }
     }
@@ -144,7 +168,6 @@ class StoredWeights {
   StoredCheckpoint checkpoint_;
   std::vector<Stage> stages_;
   std::optional<Wiring> others_;
-  std::optional<ReplaySources> sources_;
   std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin
 };
 

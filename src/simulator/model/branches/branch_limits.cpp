@@ -88,6 +88,14 @@ class BranchLimits {
     return std::ranges::count(branch_.projections, type, &Projection::type) > 0;
   }
 
+  bool is_overruled(std::size_t type, std::string_view parameter) const {
+    const auto differs_in = [&](Step step) {
+      return synapse_parameter(origin_.synapse_types[type].in_step(step).model, parameter) !=
+             synapse_parameter(branch_.synapse_types[type].in_step(step).model, parameter);
+    };
+    return differs_in(1) && !differs_in(step_ + 1);
+  }
+
   Objection of_synapse_type(const Change& change) const {
     if (!is_used(*change.now)) {
       const auto reaches_a_copy = [&](const Change& other) {
@@ -97,9 +105,12 @@ class BranchLimits {
                                                            : no_effect_since("no projection has this type");
     }
     const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
+    if (!change.key.starts_with("params.")) return {};
     const std::string parameter = change.key.substr(change.key.find('.') + 1);
     if (parameter == "Wmax" && reverses_weights(origin_, branch_, *change.now))
       return {"the weights that the origin has learned need a Wmax of their own sign"};
+    if (is_overruled(*change.now, parameter))
+      return no_effect_since("its schedule has set another value by now");
     const SynapseRole role = role_of(type.model, parameter);
     if (role == SynapseRole::initial && learns(type))
       return {"that initial value would pair with spikes that the origin may have forgotten"};

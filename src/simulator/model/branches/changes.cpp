@@ -117,6 +117,20 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
       if (before != value || parameter.is_asked_for(documents))
         changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
     });
+    for (const char* key : {"schedule", "normalization"}) {
+      const auto part_of = [&](const toml::table& document) {
+        const toml::node* value = document["synapse_type"][type - 1][key].node();
+        toml::table part;
+        if (value != nullptr) part.insert(key, *value);
+        return part;
+      };
+      visit_differences(part_of(documents.origin), part_of(documents.branch),
+                        [&](const std::string& path, const toml::node* before, const toml::node* value) {
+                          changes.push_back({"synapse_type", type, type, path,
+                                             describe_change("synapse_type." + now.name, path,
+                                                             describe_value(before), describe_value(value))});
+                        });
+    }
   }
 }
 

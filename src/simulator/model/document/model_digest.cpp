@@ -89,6 +89,11 @@ class Digester {
       if (position++ < released_parameters) return add(value);
       if (value != synapse_parameter(synapse_models[type.model.index()], name)) (*this)(name, value);
     });
+    for (const RulePhase& phase : type.schedule)
+      (*this)(std::string_view("phase"), phase.start, SynapseTypeSpec{"", phase.model});
+    if (const auto& n = type.normalization)
+      (*this)(std::string_view("normalization"), n->interval, n->start, n->stop, n->goal, n->is_mean,
+              n->shifts);
   }
   void add(const Population& p) {
     (*this)(p.neurons, p.model->number, p.recorded);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "simulator/model/sections/learning_protocol.hpp"
 #include "simulator/model/sections/sections.hpp"
 
 namespace spikemux::sim {
@@ -73,11 +74,12 @@ void read_synapse_types(const Table& document, ModelDraft& draft) {
     if (types.size() == max_synapse_types) {
       table.refuse(fmt::format("the limit is {} synapse types, with the built-in one", max_synapse_types));
     }
-    table.allow_only({"name", "model", "copy_of", "params"});
+    table.allow_only({"name", "model", "copy_of", "params", "schedule", "normalization"});
     SynapseModel model = starting_point(table, draft);
     if (const auto params = table.find("params")) read_parameters(params->table(), model);
     draft.synapse_types.declare(table.get("name"));
     types.push_back({table.get("name").text(), model});
+    read_learning_protocol(table, draft.model.step_ms, read_parameters, types.back());
   }
 }
 

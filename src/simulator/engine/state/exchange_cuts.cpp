@@ -1,0 +1,23 @@
+#include "simulator/engine/state/exchange_cuts.hpp"
+
+#include "simulator/engine/state/weight_samplers.hpp"
+
+namespace spikemux::sim {
+
+std::uint64_t next_stop(const Model& model, Step first) {
+  std::uint64_t next = std::uint64_t{max_step} + 1;
+  for (const SynapseTypeSpec& type : model.synapse_types) {
+    if (const auto& rounds = type.normalization)
+      next = std::min(next, rounds->step_after(rounds->rounds_until(first - 1)));
+    const auto phase = std::ranges::lower_bound(type.schedule, first, {}, &RulePhase::start);
+    if (phase != type.schedule.end()) next = std::min<std::uint64_t>(next, phase->start);
+  }
+  return next;
+}
+
+Step end_of_exchange(const Model& model, Interval steps) {
+  return static_cast<Step>(std::min<std::uint64_t>(first_weight_sample(model, steps).value_or(steps.last),
+                                                   next_stop(model, steps.first)));
+}
+
+}  // namespace spikemux::sim
