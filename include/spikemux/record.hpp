@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
@@ -19,13 +20,19 @@ namespace spikemux {
 /// if a file cannot be read, and InputError if the folder mixes the records of several models.
 class RecordReader {
  public:
-  RecordReader(Disk& disk, const Path& folder);
+  /// Once it has been asked for much, it decodes ahead on so many threads, or with 0 on all cores.
+  RecordReader(Disk& disk, const Path& folder, unsigned threads = 0);
   ~RecordReader();
 
   /// The last step that it will give, whether or not that has spikes.
   Step last_step() const;
   /// Skips ahead where it can: later batches may omit spikes before `step`.
   void skip_to(Step step);
+  /// Later batches omit all beyond `step`, and nothing is read for that.
+  void stop_after(Step step);
+  /// Before the first next(): it gives only the spikes of the sources that are true here. That is much
+  /// quicker than to drop the others afterwards.
+  void keep_only(std::vector<bool> sources);
   /// The next spikes, sorted by step and source, valid until the next call. Empty at the end.
   std::span<const Spike> next();
   /// Likewise the samples, whatever next() has given.

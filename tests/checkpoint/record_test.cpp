@@ -8,6 +8,7 @@
 #include "checkpoint/files/segment.hpp"
 #include "checkpoint/record/spike_merge.hpp"
 #include "checkpoint/scratch.hpp"
+#include "checkpoint/watched_disk.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -119,6 +120,78 @@ TEST_F(Record, SkipsAhead) {
   reader.skip_to(700);
   const auto expected = within<Spike>(spikes, {699, 1000});
   EXPECT_EQ(read_rest(reader), std::vector(expected.begin(), expected.end()));
+}
+
+/// Cuts the spikes into segments of so many steps.
+void write_in_segments(Disk& disk, const Path& folder, std::span<const Spike> spikes, Step steps, Step last) {
+  disk.make_folder(folder / "record");
+  for (Step after = 0; after < last; after += steps) {
+    const StepRange range{after, after + steps};
+    const auto own = within(spikes, range);
+    const auto file = disk.create(folder / "record" / SegmentId{range, 1}.name());
+    const Bytes blocks = pack<Spike>({own.begin(), own.end()});
+    file->write(body_offset, blocks);
+    Bytes fixed;
+    ByteWriter(fixed).put(SegmentId{range, 1});
+    ByteWriter(fixed).put(Digest{0});
+    seal(*file, FileKind::segment, body_offset + blocks.size(), encode_description(fixed, {}));
+  }
+  put_mark(disk, folder, {.epoch = 1, .held = last, .ended = true});
+}
+
+TEST_F(Record, GivesTheSameOnAnyThreadsWithAnyFilter) {
+  // Differences of one, two and three bytes.
+  for (const SourceId sources : {20'000U, 300'000U, 40'000'000U}) {
+    const auto spikes = sorted(random_spikes(1'500'000, 1000, sources));
+    const Path run = folder / std::to_string(sources);
+    write_in_segments(*disk, run, spikes, 250, 1000);
+    std::vector<bool> wanted(sources / 2);
+    for (SourceId source = 1000; source < wanted.size(); source += 3) wanted[source] = true;
+    std::vector<Spike> expected;
+    std::ranges::copy_if(within<Spike>(spikes, {99, 900}), std::back_inserter(expected),
+                         [&](Spike spike) { return spike.source < wanted.size() && wanted[spike.source]; });
+    for (const unsigned threads : {1, 3}) {
+      RecordReader all(*disk, run, threads);
+      EXPECT_TRUE(read_rest(all) == spikes);
+      RecordReader some(*disk, run, threads);
+      some.skip_to(100);
+      some.stop_after(900);
+      some.keep_only(wanted);
+      EXPECT_TRUE(read_rest(some) == expected);
+    }
+  }
+}
+
+TEST_F(Record, GivesAllBeforeDamageThatItHasReadAhead) {
+  const auto spikes = sorted(random_spikes(1'500'000, 1000, 300'000));
+  write_in_segments(*disk, folder, spikes, 100, 1000);
+  flip_bit(files_in(folder, ".spikes").at(7), 100);
+  RecordReader reader(*disk, folder, 3);
+  std::size_t given = 0;
+  const auto read_all = [&] {
+    for (auto batch = reader.next(); !batch.empty(); batch = reader.next()) given += batch.size();
+  };
+  EXPECT_THROW(read_all(), FormatError);
+  EXPECT_EQ(given, within<Spike>(spikes, {0, 700}).size());
+}
+
+TEST_F(Record, OpensFewOfManySegmentsForAFewStepsAndChecksTheRunOfEach) {
+  const auto spikes = sorted(random_spikes(20'000, 1000, 5000));
+  write_in_segments(*disk, folder, spikes, 1, 1000);
+  int opened = 0;
+  WatchedDisk watched([](std::string_view, const Path&) {});
+  watched.before_read = [&](const Path& path) { opened += path.extension() == ".spikes" ? 1 : 0; };
+  RecordReader reader(watched, folder);
+  reader.skip_to(500);
+  reader.stop_after(502);
+  const auto expected = within<Spike>(spikes, {499, 502});
+  EXPECT_EQ(read_rest(reader), std::vector(expected.begin(), expected.end()));
+  EXPECT_GT(opened, 3);
+  EXPECT_LT(opened, 140);
+
+  std::filesystem::remove(files_in(folder, ".spikes").at(1));
+  SegmentWriter(*disk, folder / "record", {{1, 2}, 1}, {.digest = 7}).finish();
+  EXPECT_THROW(read_record(folder), FormatError);
 }
 
 TEST_F(Record, ReportsDamageAndLoss) {

@@ -10,6 +10,9 @@
 namespace spikemux::checkpoint {
 namespace {
 
+/// They only make a refusal come early: whoever reads a segment checks its run.
+constexpr std::size_t most_opened_segments = 128;
+
 class OneRun {
  public:
   void add(const Path& file, const StoredRun& run) {
@@ -26,7 +29,10 @@ class OneRun {
   /// A file that is damaged or gone is for the reader that needs it to tell.
   void add_record(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
     const Path folder = record_in(run_folder);
-    for (const SegmentId& id : parse_all<SegmentId>(names)) {
+    const std::vector<SegmentId> segments = parse_all<SegmentId>(names);
+    const std::size_t opened = std::min(segments.size(), most_opened_segments);
+    for (std::size_t i = 1; i <= opened; ++i) {
+      const SegmentId& id = segments[i * segments.size() / opened - 1];
       try {
         add(folder / id.name(), SegmentReader(disk, folder, id).run());
       } catch (const Damage&) {

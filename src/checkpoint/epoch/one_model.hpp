@@ -12,8 +12,8 @@ bool is_same_run(const StoredRun& one, const StoredRun& other);
 /// Throws InputError for a file that is not of the `own` run.
 void require_own_run(const StoredRun& own, const StoredRun& stored, const Path& file);
 
-/// Throws InputError unless the mark and all intact segments among the record's `names` are of one run, and
-/// gives that.
+/// Throws InputError unless the mark and the intact segments among the record's `names` are of one run, and
+/// gives that. Of many segments, it opens only some.
 std::optional<StoredRun> require_one_record(Disk& disk, const Path& run_folder,
                                             const std::vector<std::string>& names);
 

@@ -65,13 +65,47 @@ void encode_block(std::span<const Spike> spikes, Bytes& blocks) {
   append_block(step, static_cast<std::uint32_t>(spikes.size()), payload, blocks);
 }
 
-void advance_entry(ByteReader& input, Spike& spike) { add_varint(input, spike.source); }
+/// Nearly all differences have one byte or two, in an order that no branch predictor learns. So it takes
+/// those without a branch, and checks the range once.
+void decode_step(ByteReader& input, Step step, std::span<Spike> spikes) {
+  std::uint64_t source = 0;
+  for (auto spike = spikes.begin(); spike != spikes.end();) {
+    const ByteView bytes = input.rest();
+    std::size_t at = 0;
+    while (spike != spikes.end() && at + sizeof(std::uint64_t) <= bytes.size()) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, bytes.data() + at, sizeof word);
+      const std::uint64_t goes_on = word & 0x8080808080808080;
+      if (goes_on == 0 && spikes.end() - spike >= 8) {
+        for (int i = 0; i < 8; ++i, word >>= 8)
+          *spike++ = {step, static_cast<SourceId>(source += word & 0xff)};
+        at += 8;
+        continue;
+      }
+      if ((goes_on & 0x8080) == 0x8080) break;
+      const std::uint64_t is_long = word >> 7 & 1;
+      source += (word & 0x7f) | (word >> 1 & 0x3f80 & -is_long);
+      *spike++ = {step, static_cast<SourceId>(source)};
+      at += 1 + is_long;
+    }
+    input.raw(at);
+    if (spike == spikes.end()) break;
+    std::uint32_t difference = 0;
+    add_varint(input, difference);
+    *spike++ = {step, static_cast<SourceId>(source += difference)};
+  }
+  if (source > std::numeric_limits<SourceId>::max()) throw FormatError("an entry is out of range");
+}
 
-void advance_entry(ByteReader& input, Sample& sample) {
-  add_varint(input, sample.recorder);
-  sample.source += static_cast<SourceId>(input.varint());  // wraps where the next recorder begins
-  sample.index = static_cast<std::uint32_t>(input.varint());
-  sample.value = input.get<double>();
+void decode_step(ByteReader& input, Step step, std::span<Sample> samples) {
+  Sample current{.step = step};
+  for (Sample& sample : samples) {
+    add_varint(input, current.recorder);
+    current.source += static_cast<SourceId>(input.varint());  // wraps where the next recorder begins
+    current.index = static_cast<std::uint32_t>(input.varint());
+    current.value = input.get<double>();
+    sample = current;
+  }
 }
 
 /// Spikes, and the samples of format version 2.
@@ -83,11 +117,7 @@ void decode_steps(ByteReader& input, std::span<Entry> rest) {
     const std::uint64_t count = input.varint();
     if (step == previous || count == 0 || count > rest.size())
       throw FormatError("a step's entries are wrong");
-    Entry current{.step = step};
-    for (Entry& entry : rest.first(count)) {
-      advance_entry(input, current);
-      entry = current;
-    }
+    decode_step(input, step, rest.first(count));
     rest = rest.subspan(count);
   }
 }

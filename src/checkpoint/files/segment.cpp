@@ -52,33 +52,51 @@ SegmentReader::SegmentReader(SealedFile file, SegmentId id)
 
 template <class Entry>
 std::span<const Entry> SegmentReader::next(StepRange range) {
-  auto& decoded = std::get<std::vector<Entry>>(entries_);
-  return naming_damage(file_.path(), [&]() -> std::span<const Entry> {
-    while (offset_ < file_.body_end() && passed_[is_sample<Entry>] < range.last) {
-      const Step after = passed_[is_sample<Entry>];
-      const RecordBlockHeader header = next_header();
-      if (header.has_samples() != is_sample<Entry> || header.last_step <= range.after) continue;
-      decode_block(header, payload_of(header), decoded);
-      if (decoded.front().step <= after) throw FormatError("its blocks overlap");
-      if (const auto entries = within<Entry>(decoded, range); !entries.empty()) return entries;
-    }
-    return {};
-  });
+  while (const std::optional<StoredBlock> block = next_block<Entry>(range)) {
+    const auto entries = decode(*block, range, buffer_, std::get<std::vector<Entry>>(entries_));
+    if (!entries.empty()) return entries;
+  }
+  return {};
+}
+
+template <class Entry>
+std::optional<StoredBlock> SegmentReader::next_block(StepRange range) {
+  while (offset_ < file_.body_end() && passed_[is_sample<Entry>] < range.last) {
+    const StoredBlock block = naming_damage(file_.path(), [&] { return pass_block(); });
+    if (block.header.has_samples() == is_sample<Entry> && block.header.last_step > range.after) return block;
+  }
+  return {};
+}
+
+template <class Entry>
+std::span<const Entry> SegmentReader::decode(const StoredBlock& block, StepRange range, Bytes& buffer,
+                                             std::vector<Entry>& entries) const {
+  file_.read(block.payload_offset, block.header.payload_bytes, buffer);
+  naming_damage(file_.path(), [&] { decode_block(block.header, buffer, entries); });
+  if (entries.front().step <= block.after) throw Damage(file_.path(), "its blocks overlap");
+  return within<Entry>(entries, range);
 }
 
 template std::span<const Spike> SegmentReader::next(StepRange);
 template std::span<const Sample> SegmentReader::next(StepRange);
+template std::optional<StoredBlock> SegmentReader::next_block<Spike>(StepRange);
+template std::optional<StoredBlock> SegmentReader::next_block<Sample>(StepRange);
+template std::span<const Spike> SegmentReader::decode(const StoredBlock&, StepRange, Bytes&,
+                                                      std::vector<Spike>&) const;
+template std::span<const Sample> SegmentReader::decode(const StoredBlock&, StepRange, Bytes&,
+                                                       std::vector<Sample>&) const;
 
 void SegmentReader::verify() {
   naming_damage(file_.path(), [&] {
     while (offset_ < file_.body_end()) {
-      const RecordBlockHeader header = next_header();
-      check_block(header, payload_of(header));
+      const StoredBlock block = pass_block();
+      file_.read(block.payload_offset, block.header.payload_bytes, buffer_);
+      check_block(block.header, buffer_);
     }
   });
 }
 
-RecordBlockHeader SegmentReader::next_header() {
+StoredBlock SegmentReader::pass_block() {
   file_.read(offset_, sizeof(RecordBlockHeader), buffer_);
   ByteReader input(buffer_);
   const RecordBlockHeader header = read_block_header(input);
@@ -86,14 +104,10 @@ RecordBlockHeader SegmentReader::next_header() {
   if (header.last_step <= passed || header.last_step > last_step_) {
     throw FormatError("its blocks are out of order");
   }
+  const StoredBlock block{header, offset_ + sizeof header, passed};
   passed = header.last_step - (header.has_tags() ? 1 : 0);  // that step may go on in the next block
-  offset_ += sizeof header + header.payload_bytes;
-  return header;
-}
-
-ByteView SegmentReader::payload_of(const RecordBlockHeader& header) {
-  file_.read(offset_ - header.payload_bytes, header.payload_bytes, buffer_);
-  return buffer_;
+  offset_ = block.payload_offset + header.payload_bytes;
+  return block;
 }
 
 std::optional<SegmentId> segment_named(const Path& name) {

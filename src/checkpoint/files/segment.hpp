@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -34,6 +35,13 @@ class SegmentWriter {
   std::uint64_t end_ = body_offset;
 };
 
+/// A block of a segment, of which only the header has been read.
+struct StoredBlock {
+  RecordBlockHeader header;
+  std::uint64_t payload_offset = 0;
+  Step after = 0;  ///< All its entries must be of later steps.
+};
+
 /// Throws Damage.
 class SegmentReader {
  public:
@@ -47,12 +55,17 @@ class SegmentReader {
   /// end. It passes over the other kind.
   template <class Entry>
   std::span<const Entry> next(StepRange range);
+  /// The two halves of next(), of which the second may run on any thread. It may give no entries.
+  template <class Entry>
+  std::optional<StoredBlock> next_block(StepRange range);
+  template <class Entry>
+  std::span<const Entry> decode(const StoredBlock& block, StepRange range, Bytes& buffer,
+                                std::vector<Entry>& entries) const;
   /// Checks the rest of the file without decoding it.
   void verify();
 
  private:
-  RecordBlockHeader next_header();
-  ByteView payload_of(const RecordBlockHeader& header);
+  StoredBlock pass_block();
 
   SealedFile file_;
   Step last_step_;

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
-#include "checkpoint/files/segment.hpp"
+#include "checkpoint/record/entry_stream.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux {
@@ -15,19 +16,20 @@ using namespace checkpoint;
 
 class RecordReader::Impl {
  public:
-  Impl(Disk& disk, const Path& folder)
+  Impl(Disk& disk, const Path& folder, unsigned threads)
       : disk_(disk),
         folder_(record_in(folder)),
         names_(list_record(disk, folder)),
-        run_(require_one_record(disk, folder, names_)) {
+        run_(require_one_record(disk, folder, names_)),
+        segments_(parse_all<SegmentId>(names_)),
+        decoders_(threads) {
     despite_compaction([&] {
-      const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
       const bool has_checkpoints = !parse_all<CheckpointId>(disk.list(checkpoints_in(folder))).empty();
       const std::optional<Mark> mark = read_list();
-      if (!mark && segments.empty() && !has_checkpoints) return;
+      if (!mark && segments_.empty() && !has_checkpoints) return;
       if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
-      const std::vector<SegmentPiece> pieces = list_.cover(segments, {0, mark->reached()});
-      const Step covered = pieces.empty() ? 0 : pieces.back().range.last;
+      pieces_ = list_.cover(segments_, {0, mark->reached()});
+      const Step covered = pieces_.empty() ? 0 : pieces_.back().range.last;
       if (covered < mark->held) throw_gap(covered);
       last_step_ = covered;
     });
@@ -35,48 +37,25 @@ class RecordReader::Impl {
 
   Step last_step() const { return last_step_; }
   void skip_to(Step step) {
-    for (ReadPosition& position : positions_)
-      position.given = std::max(position.given, std::max<Step>(step, 1) - 1);
+    for_each_kind([&]<class Entry>(Entry) { stream<Entry>().skip_through(std::max<Step>(step, 1) - 1); });
   }
+  void stop_after(Step step) { end_ = std::min(end_, step); }
+  void keep_only(std::vector<bool> sources) { decoders_.keep_only(std::move(sources)); }
 
   template <class Entry>
   std::span<const Entry> next() {
-    ReadPosition& position = positions_[is_sample<Entry>];
     std::span<const Entry> entries;
-    while (entries.empty() && position.given < last_step_) {
-      despite_compaction([&] {
-        std::optional<SegmentReader> segment = std::exchange(position.segment, {});  // dropped if it fails
-        if (!segment || position.given >= position.piece_end) {
-          segment = open_piece(position);
-          may_repeat_samples_ |= is_sample<Entry>;
-        }
-        entries = segment->next<Entry>({position.given, position.piece_end});
-        position.segment = std::move(segment);
-      });
-      position.given = entries.empty() ? position.piece_end : pass(entries);
-    }
+    despite_compaction([&] {
+      entries =
+          stream<Entry>().next(std::min(end_, last_step_), [&](Step after) { return open_piece(after); });
+    });
     return entries;
   }
 
  private:
-  /// How far the spikes, or the samples, have been read.
-  struct ReadPosition {
-    Step given = 0;  ///< All up to here were given or skipped.
-    std::optional<SegmentReader> segment;
-    Step piece_end = 0;
-  };
-
-  /// Each returns the last step that is surely given in full.
-  static Step pass(std::span<const Spike> spikes) { return spikes.back().step; }
-
-  /// After a compaction, a step's samples come again from their start. It drops those that were given.
-  Step pass(std::span<const Sample>& samples) {
-    const Sample last = samples.back();
-    if (may_repeat_samples_)
-      samples = {std::upper_bound(samples.begin(), samples.end(), last_sample_), samples.end()};
-    may_repeat_samples_ = samples.empty();
-    last_sample_ = std::max(last_sample_, last);
-    return last.step - 1;
+  template <class Entry>
+  EntryStream<Entry>& stream() {
+    return std::get<EntryStream<Entry>>(streams_);
   }
 
   /// Takes the list from the mark among the names, if there is one.
@@ -105,6 +84,8 @@ class RecordReader::Impl {
           throw;
         }
         names_ = std::move(names);
+        segments_ = parse_all<SegmentId>(names_);
+        pieces_.clear();
       }
     }
   }
@@ -113,21 +94,25 @@ class RecordReader::Impl {
   void drop_other_written_record(std::vector<std::string>& names) const {
     std::erase_if(names, [&](const std::string& name) {
       const std::optional<SegmentId> id = SegmentId::parse(name);
-      return id && id->epoch == 0 && std::ranges::count(names_, name) == 0;
+      return id && id->epoch == 0 && !std::ranges::binary_search(names_, name);
     });
   }
 
-  SegmentReader open_piece(ReadPosition& position) {
-    const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-    const std::vector<SegmentPiece> pieces = list_.cover(segments, {position.given, last_step_});
-    if (pieces.empty()) throw_gap(position.given);
-    position.piece_end = pieces.front().range.last;
-    SegmentReader segment(disk_, folder_, segments[pieces.front().segment]);
-    if (!run_) run_ = segment.run();
-    if (!is_same_run(segment.run(), *run_))
-      throw FormatError(
-          fmt::format("{} has become another run's record while it was read", folder_.string()));
-    return segment;
+  OpenPiece open_piece(Step after) {
+    if (pieces_.empty() || after < pieces_.front().range.after || after >= pieces_.back().range.last)
+      pieces_ = list_.cover(segments_, {after, last_step_});
+    if (pieces_.empty()) throw_gap(after);
+    const SegmentPiece& piece = *std::ranges::partition_point(
+        pieces_, [&](const SegmentPiece& each) { return each.range.last <= after; });
+    auto segment = std::make_shared<SegmentReader>(disk_, folder_, segments_[piece.segment]);
+    if (!run_) run_ = segment->run();
+    if (!is_same_run(segment->run(), *run_)) {
+      throw FormatError(fmt::format(
+          "{} has become another run's record while it was read, or one run was copied over another: {} does "
+          "not fit",
+          folder_.string(), segment->file().path().filename().string()));
+    }
+    return {std::move(segment), piece.range.last};
   }
 
   [[noreturn]] void throw_gap(Step after) const {
@@ -138,22 +123,28 @@ class RecordReader::Impl {
   Path folder_;
   std::vector<std::string> names_;
   std::optional<StoredRun> run_;
+  std::vector<SegmentId> segments_;  // among the names
   SegmentList list_;
+  std::vector<SegmentPiece> pieces_;  // of those that count, from some step to the next gap
   Step last_step_ = 0;
-  std::array<ReadPosition, 2> positions_;
-  Sample last_sample_;
-  bool may_repeat_samples_ = false;
+  Step end_ = max_step;
+  BlockDecoders decoders_;
+  std::tuple<EntryStream<Spike>, EntryStream<Sample>> streams_{decoders_, decoders_};
 };
 
-RecordReader::RecordReader(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}
+RecordReader::RecordReader(Disk& disk, const Path& folder, unsigned threads)
+    : impl_(std::make_unique<Impl>(disk, folder, threads)) {}
 RecordReader::~RecordReader() = default;
 Step RecordReader::last_step() const { return impl_->last_step(); }
 void RecordReader::skip_to(Step step) { impl_->skip_to(step); }
+void RecordReader::stop_after(Step step) { impl_->stop_after(step); }
+void RecordReader::keep_only(std::vector<bool> sources) { impl_->keep_only(std::move(sources)); }
 std::span<const Spike> RecordReader::next() { return impl_->next<Spike>(); }
 std::span<const Sample> RecordReader::next_samples() { return impl_->next<Sample>(); }
 
 Step verify_record(Disk& disk, const Path& folder) {
   RecordReader reader(disk, folder);
+  reader.keep_only({});
   while (!reader.next().empty() || !reader.next_samples().empty()) continue;
   return reader.last_step();
 }

@@ -37,7 +37,7 @@ StepRange only_in_tails(const RecordSurvey& record, const CheckpointId& id, cons
 Counts count_record_once(const Context& context, StepRange range) {
   Counts counts;
   if (context.rank() != context.leader_of(0)) return counts;
-  RecordReader reader(context.disk, context.folder);
+  RecordReader reader(context.disk, context.folder, 1);
   reader.skip_to(range.after + 1);
   const auto add = [&](auto entries) {
     counts.add_entries(within(entries, range));

@@ -68,10 +68,21 @@ Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
                              : std::vector<bool>()),
       members_(recorded_members(model_, listed_)),
       disk_(make_system_disk()),
-      reader_(new_reader()),
+      reader_(new_reader(0)),
       last_step_(reader_->last_step()),
       steps_(steps_between(filter, model_.step_ms, last_step_)) {
-  reader_->skip_to(steps_.first);
+  narrow(*reader_);
+}
+
+void Selection::narrow(RecordReader& reader) const {
+  reader.skip_to(steps_.first);
+  reader.stop_after(steps_.last);
+  if (!listed_.empty()) return reader.keep_only(listed_);
+  if (populations_.size() == model_.populations.size()) return;
+  const NeuronRange neurons = populations_.front().neurons;
+  std::vector<bool> sources(neurons.first, false);
+  sources.resize(sources.size() + neurons.size, true);
+  reader.keep_only(std::move(sources));
 }
 
 std::span<const Recording> Selection::recordings() const {
@@ -124,41 +135,25 @@ void Selection::require_known_recordings(std::string_view what) const {
                   folder().string(), what, time().milliseconds(unknown), time().milliseconds(unknown + 1)));
 }
 
-std::unique_ptr<RecordReader> Selection::new_reader() const {
-  auto reader = std::make_unique<RecordReader>(*disk_, folder());
+std::unique_ptr<RecordReader> Selection::new_reader(unsigned threads) const {
+  auto reader = std::make_unique<RecordReader>(*disk_, folder(), threads);
   if (!Inode(opened_folder_, folder()).is(Inode(folder())))
     throw Error(folder().string() + " was moved or replaced while it was read");
   return reader;
 }
 
-std::unique_ptr<RecordReader> Selection::open_record() const {
-  auto reader = new_reader();
+std::unique_ptr<RecordReader> Selection::open_record(unsigned threads) const {
+  auto reader = new_reader(threads);
   if (reader->last_step() < steps_.last)
     throw Error("the record of " + folder().string() + " has shrunk while it was read");
   reader->skip_to(steps_.first);
+  reader->stop_after(steps_.last);
   return reader;
 }
 
 void Selection::rewind() {
   reader_ = open_record();
-  ended_ = false;
-}
-
-std::span<const Spike> Selection::next() {
-  while (!ended_) {
-    const std::span<const Spike> batch = reader_->next();
-    ended_ = batch.empty() || batch.back().step > steps_.last;
-    std::span<const Spike> spikes(std::ranges::lower_bound(batch, steps_.first, {}, &Spike::step),
-                                  std::ranges::upper_bound(batch, steps_.last, {}, &Spike::step));
-    if (populations_.size() < model_.populations.size() || !listed_.empty()) {
-      kept_.clear();
-      std::ranges::copy_if(spikes, std::back_inserter(kept_),
-                           [&](Spike spike) { return passes(spike.source); });
-      spikes = std::span(kept_);
-    }
-    if (!spikes.empty()) return spikes;
-  }
-  return {};
+  narrow(*reader_);
 }
 
 std::size_t Selection::recorded_population_of(SourceId neuron) const {

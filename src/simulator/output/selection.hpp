@@ -56,7 +56,7 @@ class Selection {
   FindSynapses synapses_of(const Recorder& sampler) const { return run_.find_synapses(sampler); }
 
   /// The next spikes, sorted by step and neuron, valid until the next call. Empty at the end.
-  std::span<const Spike> next();
+  std::span<const Spike> next() { return reader_->next(); }
   /// Calls take(spike, its population's position in populations()) for all that are left.
   template <class Take>
   void for_each(Take take) {
@@ -72,14 +72,15 @@ class Selection {
       }
     }
   }
-  /// Another reader of the same steps.
-  std::unique_ptr<RecordReader> open_record() const;
+  /// Another reader of the same steps, with all neurons.
+  std::unique_ptr<RecordReader> open_record(unsigned threads = 0) const;
   /// Gives the same spikes again, even if the run has gone on.
   void rewind();
 
  private:
   std::size_t recorded_population_of(SourceId neuron) const;
-  std::unique_ptr<RecordReader> new_reader() const;
+  std::unique_ptr<RecordReader> new_reader(unsigned threads) const;
+  void narrow(RecordReader& reader) const;
 
   RunFolder run_;
   Descriptor opened_folder_;  ///< Its name may come to mean another run.
@@ -92,8 +93,6 @@ class Selection {
   std::unique_ptr<RecordReader> reader_;
   Step last_step_ = 0;
   Interval steps_;
-  bool ended_ = false;
-  std::vector<Spike> kept_;
 };
 
 }  // namespace spikemux::sim

@@ -75,7 +75,7 @@ void WindowMeter::read(Stretch& stretch) const {
   stretch.by_population.assign(results_.size(), {});
   stretch.by_worker.resize(workers_.size());
   for (std::vector<Spike>& spikes : stretch.by_worker) spikes.clear();
-  if (!stretch.reader) stretch.reader = selection_.open_record();
+  if (!stretch.reader) stretch.reader = selection_.open_record(workers_.size() > 1 ? 1 : 0);
   stretch.reader->skip_to(stretch.steps.first);
   do {
     take_until(stretch.unread, stretch.steps.first - 1);
