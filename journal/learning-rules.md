@@ -64,17 +64,7 @@ The target of 1.5 times is not met yet. Nothing was tuned. These are left:
 
 ## What comes next
 
-**Dopamine.** Add `at_modulator_spike` and a list of the modulator's spikes, which each process keeps whole. Its eligibility trace is `Learned::own`. The concentration depends only on the modulator, so keep it
-with that list, as `SlowTraces` does for a target.
-- The weight changes between events. So each handler needs the time since the synapse's last event, and the three loops must merge a third stream. The integral of c·n between two events has a closed form.
-- NEST clips the weight at each of its visits. While c keeps its sign, and n − b too, the weight is monotonic, and one clip at the end is equal. n − b changes sign at most once between two modulator spikes, at a time that all synapses share: make that an event too.
-- A weight is then current only after a catch-up. Exports, samplers, scripts and digests need one that changes no later bit, so compute it into a copy.
-- Past the horizon a target's spikes add nothing to c, so histories can be trimmed as now. The modulator's list must reach back to the oldest last spike of any source, and belongs in checkpoints.
-
-**Normalisation.** Sum each target's weights with the exact sums of `base`, so that no layout matters, after `deliver_all()` at a boundary like a `weight_sampler`'s. `LearningRows::pass` visits them by row.
-- A synapse has not yet seen the target's spikes since its source's last. Scaling what is stored is what a NEST script does, so define it that way.
-- Store each round's factor with the target's history. In a replay it is a further event in the target's `Gap`s, but without the delay. Both `lanes.cpp` and `RuleReplayer` need it, unless such models replay only through the second.
-- Trim the factors by the oldest stored slice, not by the horizon.
+[Dopamine](dopamine.md) and [normalization](normalization.md) have pages of their own.
 
 **`weight_recorder`.** It records at each delivery, not at fixed steps, so it fits the spike record better than `SampleFrames`. `Transmitter::pass_on` has the rows if `lists_rows` is set, as for the audit,
 and the double weight is in the record at that moment. Set that only for recorded types. Late rows pass after their interval, so a save must first deliver all, and events need sorting by step, source and target. A replay must record nothing.

@@ -130,7 +130,7 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
         for (std::size_t i = 0; i < source.weights.size(); ++i) {
           const Learned before = {source.weights[i], source.owns.empty() ? 0 : source.owns[i]};
           const Learned after =
-              stdp.learn(type, source.trace, step, source.targets[i], source.delays[i], before);
+              stdp.learn(type, nullptr, source.trace, step, source.targets[i], source.delays[i], before);
           source.weights[i] = after.weight;
           if (!source.owns.empty()) source.owns[i] = after.own;
         }

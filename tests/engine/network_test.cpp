@@ -191,7 +191,7 @@ TEST(Network, ChosenSynapsesAreFoundInThePoolToo) {
                     {.threads = 3, .delivery = {.block_neurons = 20, .own_row_ns = 1e30}});
     ASSERT_TRUE(network.geometry().has_pool);
     std::atomic<int> found = 0;
-    visit_chosen(network, *workers,
+    visit_chosen(network, *workers, SpikeHistory(model, {}),
                  {model.projections[0].type, NeuronSet{NeuronRange{0, 100}}, NeuronSet{NeuronRange{30, 25}}},
                  [&](Worker, const LearningSynapse&, double&) { ++found; });
     EXPECT_EQ(found, 25 * 7);

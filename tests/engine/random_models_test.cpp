@@ -15,7 +15,7 @@ namespace spikemux::sim::test {
 namespace {
 
 /// The first two have pair STDP, and differ in their wiring.
-enum class Family { by_target, by_source, declared_rules, protocols };
+enum class Family { by_target, by_source, declared_rules, protocols, dopamine };
 
 constexpr const char* pair_stdp = R"(
   [[synapse_type]]
@@ -60,13 +60,36 @@ constexpr const char* declared_rules = R"(
   params = { eta = 0.1, tau = 1.0, Wmax = -30.0 }
 )";
 
+constexpr const char* dopamine_rules = R"(
+  [[synapse_type]]
+  name = "learning"
+  model = "stdp_dopamine_synapse"
+  volume_transmitter = "reward"
+  params = { A_plus = 3.0, b = 0.1, tau_n = 5.0, tau_c = 30.0, Wmax = 90.0 }
+  [[synapse_type]]
+  name = "primed"
+  copy_of = "learning"
+  params = { A_plus = 1.0, Kplus = 1.0, c = 0.5, n = 0.3, tau_plus = 1.0, tau_c = 2.0, Wmin = 0.5 }
+  [[synapse_type]]
+  name = "bounded"
+  model = "stdp_synapse"
+  params = { lambda = 0.1, mu_plus = 0.5, Wmax = 30.0, tau_plus = 2.0 }
+  [[synapse_type]]
+  name = "bounded_below"
+  model = "stdp_dopamine_synapse"
+  volume_transmitter = "pain"
+  params = { A_plus = 2.0, tau_c = inf, Wmin = -30.0, Wmax = 0.0 }
+)";
+
 class Generator {
  public:
   Generator(std::uint64_t seed, Family family)
       : seed_(seed),
         by_source_(family == Family::by_source),
-        has_protocols_(family == Family::protocols),
-        has_declared_rules_(family == Family::declared_rules || (has_protocols_ && seed % 2 == 0)),
+        has_dopamine_(family == Family::dopamine),
+        has_protocols_(family == Family::protocols || (has_dopamine_ && seed % 3 == 0)),
+        has_declared_rules_(family == Family::declared_rules ||
+                            (family == Family::protocols && seed % 2 == 0)),
         random_(seed) {}
 
   int between(int low, int high) { return low + static_cast<int>(random_() % (high - low + 1)); }
@@ -102,7 +125,7 @@ class Generator {
 
   Model model() {
     shortest_ms_ = one_of({0.1, 0.4, 1.5, 1.7, 3.1, 6.7, 12.8});
-    only_static_ = between(0, 1) == 0 && !has_declared_rules_ && !has_protocols_;
+    only_static_ = between(0, 1) == 0 && !has_declared_rules_ && !has_protocols_ && !has_dopamine_;
     has_alike_weights_ = only_static_ && between(0, 2) > 0;
     std::string text = R"(
       [[synapse_type]]
@@ -120,9 +143,12 @@ class Generator {
       model = "tsodyks_synapse"
       params = { x = 0.8, y = 0.1, tau_rec = 30.0, tau_fac = 9.0 }
     )";
-    const std::string rules = has_declared_rules_ ? declared_rules : pair_stdp;
+    const std::string rules = has_dopamine_         ? dopamine_rules
+                              : has_declared_rules_ ? declared_rules
+                                                    : pair_stdp;
     text += has_protocols_ ? with_protocols(rules) : rules;
     for (int left = between(1, 4); left > 0; --left) text += population();
+    if (has_dopamine_) text += transmitters();
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     for (int left = between(0, 5); left > 0; --left) text += varying_stimulus();
@@ -150,10 +176,13 @@ class Generator {
     for (std::size_t at = 0; (at = types.find("\n  params = ", at)) != std::string::npos;) {
       const std::size_t end = types.find('\n', at + 1);
       const std::string params = types.substr(at, end - at);
-      const int sign = params.find("Wmax = -") == std::string::npos ? 1 : -1;
-      const char* rate = params.find("Aplus") != std::string::npos ? "Aminus"
-                         : params.find("eta") != std::string::npos ? "eta"
-                                                                   : "lambda";
+      const int sign =
+          params.find("Wmax = -") == std::string::npos && params.find("Wmin = -") == std::string::npos ? 1
+                                                                                                       : -1;
+      const char* rate = params.find("A_plus") != std::string::npos  ? one_of({"A_minus", "b"})
+                         : params.find("Aplus") != std::string::npos ? "Aminus"
+                         : params.find("eta") != std::string::npos   ? "eta"
+                                                                     : "lambda";
       std::string keys;
       if (between(0, 2) > 0) {
         keys += fmt::format("\nnormalization = {{ interval = {}, {} = {}, method = '{}', {} }}",
@@ -164,7 +193,7 @@ class Generator {
         keys += fmt::format(
             "\nschedule = [{{ start = {1}, params.{0} = 0 }}, {{ start = 21.3, params.{0} = 0.03{2} }}]",
             rate, one_of({0.1, 7.1, 20.0}),
-            params.find("Wmax") == std::string::npos
+            params.find("Wmax") == std::string::npos || has_dopamine_
                 ? ""
                 : fmt::format(", params.Wmax = {}", sign * one_of({8, 900})));
       }
@@ -206,6 +235,18 @@ class Generator {
                "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n{6}",
                name, one_of({0, 30, 200}), group.unit(), 10 * group.unit(), receptor(group), receptor(group),
                receptor(group));
+  }
+
+  std::string transmitters() {
+    std::string text;
+    for (const char* name : {"reward", "pain"}) {
+      text += fmt::format(
+          "[[population]]\nname = '{0}'\nsize = 1\nmodel = 'volume_transmitter'\n"
+          "[[stimulus]]\nmodel = 'poisson_generator'\ntarget = '{0}'\nrate = {1}\n"
+          "[[projection]]\nsource = 'p0'\ntarget = '{0}'\nrule = 'fixed_indegree'\nindegree = {2}\n{3}\n",
+          name, one_of({0, 100, 3000}), between(1, 9), delay());
+    }
+    return text;
   }
 
   std::string positions(const Group& group) {
@@ -436,7 +477,8 @@ class Generator {
   }
 
   std::uint64_t seed_;
-  bool by_source_;      // Then populations span tiles, and most layouts and projections allow drawing.
+  bool by_source_;  // Then populations span tiles, and most layouts and projections allow drawing.
+  bool has_dopamine_;
   bool has_protocols_;  // Schedules and normalization.
   bool has_declared_rules_;
   std::mt19937_64 random_;
@@ -449,10 +491,10 @@ class Generator {
 
 class RandomModels : public testing::TestWithParam<Family> {};
 
-constexpr std::array family_names = {"ByTarget", "BySource", "DeclaredRules", "Protocols"};
+constexpr std::array family_names = {"ByTarget", "BySource", "DeclaredRules", "Protocols", "Dopamine"};
 INSTANTIATE_TEST_SUITE_P(, RandomModels,
                          testing::Values(Family::by_target, Family::by_source, Family::declared_rules,
-                                         Family::protocols),
+                                         Family::protocols, Family::dopamine),
                          [](const auto& family) { return family_names[family.index]; });
 
 void for_random_seeds(const std::function<void(Generator&)>& property) {

@@ -4,6 +4,7 @@
 
 #include "checkpoint/scratch.hpp"
 #include "engine/harness.hpp"
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/numerics/vector_targets.hpp"
@@ -90,10 +91,15 @@ Model with_declared_rules(std::string_view weight, const std::array<std::string_
   }
   for (at = 0; (at = text.find("t_ref", at + 80)) != std::string::npos;)
     text.insert(at, "tau_minus_triplet = { distribution = 'uniform', min = 20.0, max = 200.0 }, ");
+  if (text.find("volume_transmitter") != std::string::npos) {
+    text +=
+        "[[population]]\nname = 'reward'\nsize = 1\nmodel = 'volume_transmitter'\nrecord = false\n"
+        "[[stimulus]]\nmodel = 'poisson_generator'\ntarget = 'reward'\nrate = 50.0\n";
+  }
   return model_from(text, 1500);
 }
 
-constexpr std::array<std::array<std::string_view, 3>, 5> mixed_rules = {
+constexpr std::array<std::array<std::string_view, 3>, 6> mixed_rules = {
     {{"model = 'stdp_triplet_synapse'\nparams = { tau_plus = 3.0, Kplus_triplet = 0.5, Aplus_triplet = 1e-4, "
       "Aminus = 1e-3, Wmax = 2.5 }",
       "model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.002, tau_plus = 2.0 }",
@@ -117,7 +123,14 @@ constexpr std::array<std::array<std::string_view, 3>, 5> mixed_rules = {
       "model = 'vogels_sprekeler_synapse'\nparams = { tau = 2.0, Wmax = 2.5 }\n"
       "schedule = [{ start = 120.1, params.alpha = 4.0 }, { start = 555.5, params.Wmax = 1.0 }]\n"
       "normalization = { interval = 25.0, mean = 1.1 }",
-      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }\nschedule = [{ start = 410.0, params.Wmax = 1.0 }]"}}};
+      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }\nschedule = [{ start = 410.0, params.Wmax = 1.0 }]"},
+     {"model = 'stdp_dopamine_synapse'\nvolume_transmitter = 'reward'\n"
+      "params = { A_plus = 0.02, A_minus = 0.002, tau_plus = 3.0, tau_c = 40.0, tau_n = 10.0, b = 0.05, Wmax "
+      "= 2.5 }",
+      "model = 'stdp_dopamine_synapse'\nvolume_transmitter = 'reward'\n"
+      "params = { A_plus = 1e-3, A_minus = 1e-3, Kplus = 1.0, c = 0.01, Wmin = 0.5, Wmax = 4.0 }\n"
+      "schedule = [{ start = 120.1, params.b = 0.06 }]\nnormalization = { interval = 75.0, mean = 1.1 }",
+      "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }"}}};
 
 Digest reference_digest(Model model, Step last_step) {
   model.last_step = last_step;
@@ -331,6 +344,18 @@ TEST_P(ReplayingRules, TakesUpSlicesAndBasesOnAnyLayout) {
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
   }
   EXPECT_GT(replayed, 4000U);
+}
+
+TEST_F(Replaying, PassesTheRegularCatchUpWithAModulator) {
+  model = with_declared_rules("1.3", mixed_rules.back());
+  std::erase_if(model.projections,
+                [](const Projection& each) { return each.type != 1 || each.sources.size < 9; });
+  period = 30000;
+  slices_at_once = 13;
+  for (const Step step : {Modulation::period + 900, Modulation::period + 1000}) {
+    run_to(step, {}, 0);
+    EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
 }
 
 TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {

@@ -226,6 +226,8 @@ def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
     for name, rules in node_rules().items():
         if name == "ou_noise_generator" and name not in nest.node_models:  # It came with NEST 3.11.
             continue
+        if name == "volume_transmitter":  # It is a parrot here, and from_nest refuses it.
+            continue
         status = nest.Create(name).get()
         assert list(rules.obstacles(status)) == [], name
         for key in rules.defaults().keys() - {
@@ -236,7 +238,9 @@ def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
         }:
             assert np.array_equal(status[key], rules.defaults()[key]), (name, key)
     for name in synapse_rules().keys() & nest.synapse_models:
-        assert list(synapse_rules()[name].values.obstacles(nest.GetDefaults(name))) == [], name
+        assert {*synapse_rules()[name].values.obstacles(nest.GetDefaults(name))} <= {"volume_transmitter"}, (
+            name
+        )
 
 
 def test_a_value_without_a_rule_is_refused(monkeypatch):
@@ -333,7 +337,7 @@ def test_every_synapse_model_has_the_defaults_of_nest():
 
 def test_every_neuron_model_has_the_defaults_of_nest():
     for name, model in spikemux.program.known_models()["neurons"].items():
-        in_nest = nest.GetDefaults(name)
+        in_nest = nest.GetDefaults("parrot_neuron" if name == "volume_transmitter" else name)
         assert set(neuron_recordables(name)) == set(in_nest.get("recordables", []))
         for key, default in model["parameters"].items():
             if key in (

@@ -183,6 +183,28 @@ def test_a_wrong_protocol_is_refused(keys, message, tmp_path):
         spikemux.plan(with_protocol(tmp_path / "model.toml", keys), processes=1, threads=1)
 
 
+def test_dopamine_goes_through_branches_and_forecasts(tmp_path):
+    model = with_protocol(tmp_path / "model.toml", "volume_transmitter = 61")
+    text = model.read_text().replace("stdp_triplet", "stdp_dopamine").replace("Aplus_triplet", "b")
+    text += "[[population]]\nname = 'reward'\nsize = 1\nmodel = 'volume_transmitter'\n"
+    model.write_text(text + "[[projection]]\nsource = 'cells'\ntarget = 'reward'\nrule = 'all_to_all'\n")
+    origin = spikemux.run(model, tmp_path / "origin", duration=210, processes=2, **OPTIONS)
+    same = spikemux.branch(origin, tmp_path / "same", duration=400, processes=3, **OPTIONS)
+    reference = spikemux.reference(model, tmp_path / "reference")
+    assert spikemux.compare(same, reference) and spikemux.verify(origin)
+    assert same.report()["weights_digest"] == reference.report()["weights_digest"]
+    higher = {"synapse_type.stdp_dopamine_synapse.params.b": 9}
+    other = spikemux.branch(origin, tmp_path / "other", duration=400, set=higher, **OPTIONS)
+    means = [each.weights("stdp_dopamine_synapse")["weight"].mean() for each in (same, other)]
+    assert means[0] != pytest.approx(means[1], rel=0.01)
+    with pytest.raises(spikemux.InputError, match="cannot be scaled"):
+        spikemux.branch(origin, tmp_path / "scaled", duration=400, set={"projection.0.gain": 0.5})
+    assert spikemux.rehearse(model, processes=2, threads=1, rate=20)["rehearsal"]["weight_bytes"] == 4800
+    model.write_text(text.replace("= 61", "= 60"))
+    with pytest.raises(spikemux.InputError, match="the id of a volume_transmitter"):
+        spikemux.plan(model, processes=1, threads=1)
+
+
 def test_stored_runs_stay_valid(whole):
     """A run is known by these, so no later list of rules or way of computing them may change them."""
     report = whole.report()
@@ -193,7 +215,9 @@ def test_the_reference_follows_a_script_whose_change_builds_the_rows_anew(tmp_pa
     (tmp_path / "script.py").write_text("""
 import nest
 cells = nest.Create("iaf_psc_exp", 4, {"I_e": [400.0, 500.0, 700.0, 1500.0]})
-for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_synapse":
+nest.Connect(cells, transmitter := nest.Create("volume_transmitter"))
+nest.CopyModel("stdp_dopamine_synapse", "rewarded", {"volume_transmitter": transmitter, "A_plus": 0.1})
+for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_synapse", "rewarded":
     nest.Connect(cells, cells, syn_spec={"synapse_model": model, "weight": 20.0})
 nest.Connect(cells, nest.Create("spike_recorder"))
 nest.Normalize("stdp_triplet_synapse", 0.7, mean=30.0)
@@ -201,6 +225,9 @@ nest.Simulate(100.4)
 assert abs(sum(nest.GetConnections(synapse_model="stdp_triplet_synapse").weight) - 16 * 30) < 1
 nest.Normalize("stdp_triplet_synapse", None)
 nest.Normalize("stdp_nn_pre_centered_synapse", 25.1, sum=50.0, method="shift")
+nest.GetConnections(cells[0], synapse_model="rewarded").weight = 7.1
+assert set(nest.GetConnections(cells[0], synapse_model="rewarded").weight) == {7.1}
+nest.SetDefaults("rewarded", {"b": 0.5})
 cells.tau_minus_triplet = 20.0
 nest.GetConnections(synapse_model="static_synapse").weight = 40.0
 nest.Simulate(100)

@@ -29,6 +29,7 @@ class NestModel:
     rules: ValueRules
     defaults: Table
     normalization: Table | None = None  # As in a model file.
+    transmitter: int | None = None  # The id of a synapse model's volume_transmitter.
 
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""
@@ -98,7 +99,9 @@ class Catalog:
         model = self[existing]
         if name in self._models or is_nest_model(name):
             raise NESTError(f"there is already a model {name}")
-        self._models[name] = NestModel(name, model.original, model.rules, copy.copy(model.defaults))
+        self._models[name] = NestModel(
+            name, model.original, model.rules, copy.copy(model.defaults), transmitter=model.transmitter
+        )
         self.is_changed = True
         return self._models[name]
 

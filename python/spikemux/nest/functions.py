@@ -12,7 +12,7 @@ import numpy as np
 from ..interrupts import handlers_put_off
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
-from ..nest_rules.synapses import is_learning, synapse_rules
+from ..nest_rules.synapses import has_transmitter, is_learning, synapse_rules
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .backends import default_options, foreign_keys
@@ -87,7 +87,8 @@ def Install(module_name: str) -> None:
 
 def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) -> None:
     """As in NEST, the copy stays if its defaults are wrong."""
-    _set_defaults(current().catalog.copy(existing, new), {} if params is None else params)
+    model = current().catalog.copy(existing, new)
+    _set_defaults(model, {} if params is None else _take_transmitter(model, params))
 
 
 def SetDefaults(model: str, params: Any, val: Any = None) -> None:
@@ -95,6 +96,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         raise WrongType("with val, params must be the name of one value")
     if val is not None or params != {}:
         found, values = current().catalog[model], params if val is None else {params: val}
+        values = _take_transmitter(found, values)
         _require_single_values(found, values)
         # Nodes keep the defaults with which they were created.
         with changing_model(lambda: dict(found.defaults) if found.rules.role == "synapse" else None):
@@ -121,6 +123,23 @@ def Normalize(
     keys: Table = {key: float(value) for key, value in given.items() if value is not None}
     with changing_model(lambda: found.normalization):
         found.normalization = None if interval is None else keys | {"method": str(method)}
+
+
+def _take_transmitter(model: NestModel, params: Any) -> Any:
+    """Returns the other defaults."""
+    rules = synapse_rules().get(model.original)
+    if not (rules and has_transmitter(rules.model) and isinstance(params, Mapping)):
+        return params
+    if (node := params.get("volume_transmitter")) is not None:
+        kernel = current()
+        if not isinstance(node, NodeCollection) or len(node) != 1:
+            raise NESTError("volume_transmitter must be a NodeCollection of one node")
+        if kernel.catalog[node.get("model")].original != "volume_transmitter":
+            raise NESTError(f"a {node.get('model')} is no volume_transmitter")
+        if kernel.settings.step > 0 and model.transmitter not in (None, *node.tolist()):
+            raise unsupported(f"another volume_transmitter for {model.name} after Simulate")
+        [model.transmitter] = node.tolist()
+    return {key: value for key, value in params.items() if key != "volume_transmitter"}
 
 
 def _require_single_values(model: NestModel, params: Any) -> None:

@@ -9,11 +9,11 @@ import numpy as np
 
 from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
-from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, parameter_sets
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, has_transmitter, parameter_sets
 from ..toml_text import COMMENT
 from .bundles import Bundle, bundles_of
 from .catalog import NestModel
-from .errors import unsupported
+from .errors import NESTError, unsupported
 from .links import Link
 from .nodes import Nodes
 from .pairs import rule_keys
@@ -78,7 +78,7 @@ class Wiring:
             params = dict(self._params[name]) | common
             if name != "static_synapse":
                 keys = {COMMENT: link.line, "name": name, "model": link.rules.model, "params": params or None}
-                types.append(keys | self._normalization_keys(link))
+                types.append(keys | self._normalization_keys(link) | _transmitter_keys(link))
         return types
 
     def _normalization_keys(self, link: Link) -> Table:
@@ -141,6 +141,14 @@ def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], .
         sets = parameter_sets({key: link.column(key) for key in keys})
         return ((params, np.arange(len(link.sources))[chosen]) for params, chosen in sets)
     return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
+
+
+def _transmitter_keys(link: Link) -> Table:
+    if not has_transmitter(link.rules.model):
+        return {}
+    if link.synapse.transmitter is None:
+        raise NESTError(f"{link.synapse.name} needs a volume_transmitter among its defaults ({link.line})")
+    return {"volume_transmitter": link.synapse.transmitter}
 
 
 def _routing(synapse_type: str, receptor: int | None) -> Table:

@@ -16,6 +16,7 @@ from ..nest_rules.synapses import (
     MOST_PARAMETER_SETS,
     SynapseRules,
     connection_obstacle,
+    has_transmitter,
     is_learning,
     parameter_sets,
     synapse_rules,
@@ -64,7 +65,11 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
         for part in in_parts(nest, name, unread, nodes):
             count, values = len(part), part.get()
             # cont_delay_synapse_hpc has the fingerprint of static_synapse_hom_w, but weights of its own.
-            if rules is None or ("weight" in values and "weight" in rules.common):
+            if (
+                rules is None
+                or has_transmitter(rules.model)
+                or ("weight" in values and "weight" in rules.common)
+            ):
                 refusals.add(f"the synapse model {name}")
                 break
             twins = {each.removesuffix("_hpc").removesuffix("_lbl") for each in candidates} - {rules.model}

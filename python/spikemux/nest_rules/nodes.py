@@ -53,6 +53,7 @@ _OWN_HARMLESS: dict[str, Table] = {
     "iaf_psc_exp": {"rho": 0.01},  # It acts only if delta is above 0.
     "aeif_cond_alpha": {"gsl_error_tol": 1e-6},  # It tunes NEST's solver.
     "aeif_cond_exp": {"gsl_error_tol": 1e-6},
+    "volume_transmitter": {"deliver_interval": 1},  # How often NEST visits all synapses.
     # NEST stores asc_init, and starts from 0 all the same.
     "glif_psc": {"asc_init": [0.0, 0.0], UNSEEN_STATE: [0.0, 0.0]},
 }

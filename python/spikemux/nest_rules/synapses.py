@@ -38,6 +38,7 @@ _FIXED = {"receptor": 0, "rport": 0, "weight_recorder": ()}
 _WEIGHTS = {"vogels_sprekeler_synapse": 0.5}  # The default, where it is not 1.
 _COMMON = {
     "static_synapse_hom_w": ("weight",),
+    "stdp_dopamine_synapse": ("A_plus", "A_minus", "tau_plus", "tau_c", "tau_n", "b", "Wmin", "Wmax"),
     "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus"),
     "stdp_synapse_hom": ("lambda", "alpha", "mu_plus", "mu_minus", "Wmax", "tau_plus"),
 }
@@ -78,6 +79,11 @@ def synapse_rules() -> dict[str, SynapseRules]:
 def is_learning(model: str) -> bool:
     """By its name in a model file."""
     return bool(known_models()["synapses"][model]["learns"])
+
+
+def has_transmitter(model: str) -> bool:
+    """By its name in a model file."""
+    return model == "stdp_dopamine_synapse"
 
 
 def connection_obstacle(source_role: str, target_role: str, model: str) -> str | None:

@@ -161,6 +161,7 @@ void Edit::read_network(const Model& model) {
     if (!own.schedule.empty() || !type->schedule.empty())
       table.refuse("a type with a schedule cannot be edited");
     if (!renewal_.synapse_types) keep_learned_ranges(network);
+    type->transmitter = own.transmitter;
     own = *type;
     renewal_.synapse_types = true;
   }

@@ -9,6 +9,7 @@
 #include "simulator/engine/state/chosen_synapses.hpp"
 #include "simulator/engine/state/exchange_cuts.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/engine/state/neuron_items.hpp"
 #include "simulator/engine/state/normalizing.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
@@ -38,6 +39,9 @@ constexpr Step steps_between_trims = 2000;
 // 3. The new spikes come only once all have contributed. Each worker reads their rows, draws synapses, and
 //    offers its tiles. Only now may it ask for the present step of all, or borrow another's ring. The end of
 //    the region puts all deliveries before the next update.
+//
+// A modulator's spikes must reach all processes before any other is delivered. So with one, the two regions
+// are never one, and a collective lies between them.
 //
 // Workers that have rows and tiles of their own need not meet in between. So where an interval is too short
 // for an overlap to pay, its exchange runs outside the workers' one region, and its spikes are delivered at
@@ -82,7 +86,7 @@ class Engine::Impl final : public Replayer {
   Digest connect() {
     stop_idling();
     network_.connect(communicator_);
-    posts_ = network_.exchange().may_post() && !block_reader_;
+    posts_ = network_.exchange().may_post() && !block_reader_ && !network_.modulations().any();
     const Digest wiring = all_reduce(communicator_, Channel::main, {network_.digest()}, Reduction::sum)[0];
     return mix(mix(model_.digest + numerics_version) + wiring);
   }
@@ -101,6 +105,7 @@ class Engine::Impl final : public Replayer {
     start_at(step);
     items_.load(items, is_brief);
     neurons_.traces().restore_rows(communicator_, workers_);
+    share_modulations(model_, network_.placement(), communicator_, network_.modulations());
     if (!spikes_give_input(model_)) return;
     gather_volleys(communicator_, neurons_.in_flight().list(step), [&](std::span<const Volley> volleys) {
       workers_.run([&](Worker worker) {
@@ -139,7 +144,7 @@ class Engine::Impl final : public Replayer {
   std::optional<Digest> weights_digest(Step step) {
     if (!learns() || is_mid_replay_ || step != input_.now()) return std::nullopt;
     deliver_all();
-    return digest_of_weights(network_, workers_);
+    return digest_of_weights(network_, workers_, *neurons_.history());
   }
 
   /// A weight is sampled or normalized once all spikes up to its step have passed, so that takes an exchange
@@ -158,7 +163,7 @@ class Engine::Impl final : public Replayer {
       if (sampled == last) {
         deliver_all();
         const Stopwatch sampling(sample_time_);
-        weight_samplers_.sample(last);
+        weight_samplers_.sample(last, *neurons_.history());
       }
       if (last == interval.last) return tally;
       interval.first = last + 1;
@@ -177,6 +182,7 @@ class Engine::Impl final : public Replayer {
     workers_.run([&](Worker worker) { neurons_.offer_tiles(worker); });
     const Spike overflow = gather_spikes();
     if (all_reduce(communicator_, Channel::main, {overflow.step}, Reduction::max)[0] != 0) fail_on(overflow);
+    extend_modulations(network_, communicator_, interval, fired_);
     fired.insert(fired.end(), fired_.begin(), fired_.end());
   }
 
@@ -212,6 +218,13 @@ class Engine::Impl final : public Replayer {
     make_deliverers();
   }
 
+  void settle(Step passed) {
+    if (!network_.modulations().any()) return;
+    deliver_all();
+    changed_ = true;
+    settle_modulated(network_, workers_, *neurons_.history(), passed);
+  }
+
   double read(SourceId neuron, const Recordable& what) { return neurons_.read(neuron, what); }
   SourceTrace trace_of(SourceId neuron, SynapseType type) {
     deliver_all();
@@ -221,7 +234,7 @@ class Engine::Impl final : public Replayer {
   void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
     deliver_all();
     changed_ = true;
-    visit_chosen(network_, workers_, choice, visit);
+    visit_chosen(network_, workers_, *neurons_.history(), choice, visit);
   }
 
   bool take_portion(std::vector<Sample>& into) {
@@ -304,6 +317,7 @@ class Engine::Impl final : public Replayer {
     if (!learns() || next_stop(model_, step) != step) return;
     deliver_all();
     const TimePoint start = std::chrono::steady_clock::now();
+    catch_up(network_, workers_, *neurons_.history(), step);
     normalizing_.make_rounds(step);
     network_.follow_schedules(step + 1);
     const Duration taken = std::chrono::steady_clock::now() - start;
@@ -347,11 +361,16 @@ class Engine::Impl final : public Replayer {
     interval_ = interval;
     ballot_ = ballot;
     const bool overlaps = block_reader_ || network_.geometry().shares_work || exchange.overlap_pays();
-    if (reads_beside_update_ && interval.last % network_.geometry().window_steps == 0) {
+    const bool is_modulated = network_.modulations().any();
+    if (reads_beside_update_ && !is_modulated && interval.last % network_.geometry().window_steps == 0) {
       workers_.run(update_and_deliver_);
     } else {
       overlaps ? workers_.run(update_and_contribute_) : workers_.run_and_idle(update_, waits_);
       undelivered_ = false;
+      if (is_modulated) {
+        gather_spikes();
+        extend_modulations(network_, communicator_, interval, fired_);
+      }
       if (overlaps) workers_.run(exchange_and_deliver_);
     }
 
@@ -556,6 +575,7 @@ const Placement& Engine::own_placement() const { return impl_->placement(); }
 void Engine::change(const std::function<void()>& edit, const Renewal& renewal) {
   impl_->change(edit, renewal);
 }
+void Engine::settle(Step passed) { impl_->settle(passed); }
 double Engine::read(SourceId neuron, const Recordable& what) { return impl_->read(neuron, what); }
 SourceTrace Engine::trace_of(SourceId neuron, SynapseType type) { return impl_->trace_of(neuron, type); }
 void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {

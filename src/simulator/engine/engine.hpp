@@ -122,6 +122,9 @@ class Engine final : public PortionedSimulation {
   const Placement& own_placement() const;
   /// Lets `edit` change the model, which must have `is_branch`, in what `renewal` names.
   void change(const std::function<void()>& edit, const Renewal& renewal);
+  /// Before a synapse type or a learned weight is changed, when all spikes up to that step have passed.
+  void settle(Step passed);
+
   /// Of one of this process's neurons.
   double read(SourceId neuron, const Recordable& what);
   /// Likewise, after the spikes that have passed. Its last_step is 0 if there are none.

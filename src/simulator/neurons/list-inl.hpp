@@ -49,7 +49,7 @@ namespace spikemux::sim::HWY_NAMESPACE {
 /// Digests and checkpoints hold a model's position, so a new one goes to the end.
 using NeuronModelList = std::tuple<IafPscExp, IafPscAlpha, IafPscDelta, ParrotNeuron, IafCondExp,
                                    IafPscExpMultisynapse, IafPscAlphaMultisynapse, Izhikevich, IafCondAlpha,
-                                   IafCondExpSfaRr, AeifCondExp, AeifCondAlpha, GlifPsc>;
+                                   IafCondExpSfaRr, AeifCondExp, AeifCondAlpha, GlifPsc, VolumeTransmitter>;
 
 template <class Model>
 constexpr bool has_ports = requires {

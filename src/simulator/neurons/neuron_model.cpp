@@ -139,7 +139,7 @@ constexpr NeuronModel describe(Model /*model*/) {
   return {.name = Model::name,
           .number = 0,
           .weight_effect = Model::weight_effect,
-          .counts_spikes = std::is_same_v<Model, ParrotNeuron>,
+          .counts_spikes = std::is_base_of_v<ParrotNeuron, Model>,
           .may_fail = HWY_NAMESPACE::may_fail<Model>,
           .parameters = Model::parameters,
           .conditions = Model::conditions,

@@ -16,4 +16,9 @@ struct ParrotNeuron : CommonParameters {
   static constexpr std::size_t coefficients = 0;
 };
 
+/// Each spike that it repeats releases the modulator of the synapse types that name it.
+struct VolumeTransmitter : ParrotNeuron {
+  static constexpr std::string_view name = "volume_transmitter";
+};
+
 }  // namespace spikemux::sim

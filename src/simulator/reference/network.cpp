@@ -49,9 +49,49 @@ void Network::for_each_state(Visit visit) {
   }
 }
 
+void Network::modulate(std::span<const Spike> spikes) {
+  modulations_.extend(model_, modulations_.count(model_, {now_, now_}, spikes));
+}
+
+Learned Network::drifted(const Synapse& synapse, const SynapseState& state, Step from, Step to,
+                         Learned learned) const {
+  const Modulation& modulation = *modulations_.find(synapse.type);
+  return stdp_->drift(present_type(synapse.type), modulation, state.trace,
+                      std::max({from, state.trace.last_step, modulation.first()}), to, synapse.target,
+                      synapse.delay, learned);
+}
+
+double Network::present_weight(const Synapse& synapse, const SynapseState& state) {
+  if (modulations_.find(synapse.type) == nullptr) return state.weight;
+  return drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}).weight;
+}
+
+void Network::catch_up(SynapseType type, Modulation& modulation, Step weights_step) {
+  for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
+    if (synapse.type != type) return;
+    double& own = *adjacency_.own_of(state);
+    const Learned learned = drifted(synapse, state, 0, passed_, {state.weight, own});
+    state.weight = drifted(synapse, state, passed_, weights_step, learned).weight;
+    own = learned.own;
+  });
+  modulation.forget_until(passed_);
+}
+
+void Network::settle() {
+  for (auto& [type, modulation] : modulations_) {
+    if (modulation.is_settled()) continue;
+    catch_up(type, modulation, now_);
+    modulation.settle();
+  }
+}
+
 void Network::pass_until(Step step) {
   while (stdp_ && passed_ < step) {
     ++passed_;
+    for (auto& [type, modulation] : modulations_) {
+      if (Modulation::next_catch_up(model_.synapse_types[type], passed_) == passed_)
+        catch_up(type, modulation, passed_);
+    }
     for (SynapseType type = 0; const SynapseTypeSpec& spec : model_.synapse_types) {
       if (spec.normalization && spec.normalization->has_round_in(passed_)) normalize(type);
       if (std::ranges::count(spec.schedule, passed_, &RulePhase::start) > 0)
@@ -108,8 +148,9 @@ Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseStat
   const SynapseTypeSpec& type = present_type(synapse.type);
   if (learns(type)) {
     double* own = adjacency_.own_of(state);
-    const Learned learned = stdp_->learn(type, state.trace, step, synapse.target, synapse.delay,
-                                         {state.weight, own != nullptr ? *own : 0});
+    const Learned learned =
+        stdp_->learn(type, modulations_.find(synapse.type), state.trace, step, synapse.target, synapse.delay,
+                     {state.weight, own != nullptr ? *own : 0});
     state.weight = learned.weight;
     if (own != nullptr) *own = learned.own;
   }
@@ -125,7 +166,7 @@ std::optional<Digest> Network::weights_digest() {
   Digest sum = 0;
   for_each_state([&](SourceId source, const Synapse& synapse, const SynapseState& state) {
     if (learns(model_.synapse_types[synapse.type]))
-      sum += weight_digest(source, subset_[synapse.target], state.weight);
+      sum += weight_digest(source, subset_[synapse.target], present_weight(synapse, state));
   });
   return sum;
 }

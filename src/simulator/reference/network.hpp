@@ -20,6 +20,8 @@ class Network {
 
   /// Makes one step, and returns the subset's spikes, sorted and valid until the next call.
   std::span<const Spike> advance(Step step);
+  /// After each advance(), with all of the model's spikes of that step.
+  void modulate(std::span<const Spike> spikes);
   /// Spikes of that step or of earlier ones, of any of the model's neurons. None may be due by now.
   void deliver(std::span<const Spike> spikes);
   /// All spikes up to that step have been delivered. Makes the rounds of normalization that are due.
@@ -31,6 +33,10 @@ class Network {
   /// on their way.
   void take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent);
   void set_weights(WeightEdit& edit);
+  /// Before that, and before a synapse type is edited: see settle_modulated() in the engine.
+  void settle();
+  /// Of a learning synapse, after the last step.
+  double present_weight(const Synapse& synapse, const SynapseState& state);
 
   const Neurons& neurons() const { return *neurons_; }
   Adjacency& adjacency() { return adjacency_; }
@@ -47,6 +53,10 @@ class Network {
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike);
   void normalize(SynapseType type);
+  /// Takes the type's synapses to the step that has passed, and their weights on to `weights_step`.
+  void catch_up(SynapseType type, Modulation& modulation, Step weights_step);
+  Learned drifted(const Synapse& synapse, const SynapseState& state, Step from, Step to,
+                  Learned learned) const;
   /// Calls visit(source, synapse, state) for each one that has a state.
   template <class Visit>
   void for_each_state(Visit visit);
@@ -65,6 +75,7 @@ class Network {
   std::vector<double> rests_;
   Step now_ = 0;
   Step passed_ = 0;
+  Modulations modulations_{model_};
   std::map<SynapseType, SynapseTypeSpec> phases_;  // of the schedules that have begun
   std::vector<bool> is_parrot_;
   std::optional<Stdp> stdp_;

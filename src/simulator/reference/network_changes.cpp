@@ -10,6 +10,7 @@ void Network::renew(const Renewal& renewal) {
 }
 
 void Network::set_weights(WeightEdit& edit) {
+  settle();
   const SynapseChoice& choice = edit.choice();
   for (std::size_t nth = 0; nth < choice.sources.size(); ++nth) {
     const SourceId source = choice.sources[nth];
@@ -28,7 +29,7 @@ void Network::take_over(Network& old, const Renewal& renewal, std::span<const Sp
   stdp_ = std::move(old.stdp_);
   if (stdp_) stdp_->renew(model_, subset_);
   std::tie(now_, deliveries_, delivery_digest_) = std::tie(old.now_, old.deliveries_, old.delivery_digest_);
-  std::tie(passed_, phases_) = std::tie(old.passed_, old.phases_);
+  std::tie(passed_, phases_, modulations_) = std::tie(old.passed_, old.phases_, old.modulations_);
   earlier_ = old.take_pending_input(recent);
   for (SourceId source = 0; source < model_.neurons(); ++source) {
     SynapseState* state = adjacency_.states_of(source);

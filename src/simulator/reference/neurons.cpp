@@ -35,7 +35,7 @@ struct VariableLanes : equations::Variables<Part, OneLane> {
 /// Returns how often the neuron fires. `input` is by port.
 template <class Equations>
 std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const StimulusInput> input) {
-  if constexpr (std::is_same_v<Equations, ParrotNeuron>) {
+  if constexpr (std::is_base_of_v<ParrotNeuron, Equations>) {
     return static_cast<std::size_t>(input[0].excitatory);
   } else {
     const std::span<double> state = neuron.state;

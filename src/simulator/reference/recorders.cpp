@@ -5,17 +5,16 @@
 namespace spikemux::sim::reference {
 namespace {
 
-std::vector<std::vector<const double*>> weights_onto(const Model& model, const InputGrid& grid,
-                                                     Adjacency& adjacency, SynapseType type,
-                                                     const NeuronSet& targets) {
-  std::vector<std::vector<const double*>> lists(targets.size());
+std::vector<Recorders::Synapses> weights_onto(const Model& model, const InputGrid& grid, Adjacency& adjacency,
+                                              SynapseType type, const NeuronSet& targets) {
+  std::vector<Recorders::Synapses> lists(targets.size());
   if (!learns(model.synapse_types[type])) return lists;
   for (SourceId source = 0; source < model.neurons(); ++source) {
     const SynapseState* state = adjacency.states_of(source);
     for (const Synapse& synapse : adjacency.synapses_of(source)) {
       if (!has_state(model, grid, synapse.type)) continue;
       if (synapse.type == type && targets.contains(synapse.target))
-        lists[targets.position_of(synapse.target)].push_back(&state->weight);
+        lists[targets.position_of(synapse.target)].emplace_back(&synapse, state);
       ++state;
     }
   }
@@ -24,12 +23,12 @@ std::vector<std::vector<const double*>> weights_onto(const Model& model, const I
 
 }  // namespace
 
-Recorders::Recorders(const Model& model, const InputGrid& grid, const Neurons& neurons, Adjacency& adjacency)
-    : model_(model), neurons_(neurons) {
+Recorders::Recorders(const Model& model, const InputGrid& grid, Network& network)
+    : model_(model), network_(network) {
   for (const Recorder& recorder : model.recorders) {
     auto& lists = weights_.emplace_back();
     if (const auto* sampler = std::get_if<WeightSampler>(&recorder.model))
-      lists = weights_onto(model, grid, adjacency, sampler->type, recorder.neurons);
+      lists = weights_onto(model, grid, network.adjacency(), sampler->type, recorder.neurons);
   }
 }
 
@@ -43,10 +42,12 @@ std::span<const Sample> Recorders::sample(Step step) {
       std::uint32_t index = 0;
       const auto add = [&](double value) { samples_.push_back({step, recorder.id, neuron, index++, value}); };
       std::visit(Cases{[&](const Multimeter& meter) {
-                         for (const Recordable* what : meter.recordables) add(neurons_.read(neuron, *what));
+                         for (const Recordable* what : meter.recordables)
+                           add(network_.neurons().read(neuron, *what));
                        },
                        [&](const WeightSampler& /*sampler*/) {
-                         for (const double* weight : weights_[position][nth]) add(*weight);
+                         for (const auto& [synapse, state] : weights_[position][nth])
+                           add(network_.present_weight(*synapse, *state));
                        }},
                  recorder.model);
     }

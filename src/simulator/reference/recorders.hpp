@@ -1,25 +1,26 @@
 // The reference's recorders.
 #pragma once
 
-#include "simulator/reference/adjacency.hpp"
-#include "simulator/reference/neurons.hpp"
+#include "simulator/reference/network.hpp"
 #include "spikemux/sample.hpp"
 
 namespace spikemux::sim::reference {
 
 class Recorders {
  public:
-  /// Keeps references to the model, the neurons and the adjacency's weights.
-  Recorders(const Model& model, const InputGrid& grid, const Neurons& neurons, Adjacency& adjacency);
+  using Synapses = std::vector<std::pair<const Synapse*, const SynapseState*>>;
+
+  /// Keeps `model` and `network` by reference.
+  Recorders(const Model& model, const InputGrid& grid, Network& network);
 
   /// After the step's spikes were delivered. Sorted, and valid until the next call.
   std::span<const Sample> sample(Step step);
 
  private:
   const Model& model_;
-  const Neurons& neurons_;
-  /// For each recorder and each of its neurons, the learning weights that it samples.
-  std::vector<std::vector<std::vector<const double*>>> weights_;
+  Network& network_;
+  /// For each recorder and each of its neurons, the learning synapses that it samples.
+  std::vector<std::vector<Synapses>> weights_;
   std::vector<Sample> samples_;
 };
 

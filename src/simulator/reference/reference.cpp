@@ -21,6 +21,7 @@ class Course {
   void make_step(Step step, const RecordStep& record) {
     if (step == 1) follow_log();
     const std::span<const Spike> fired = network().advance(step);
+    network().modulate(fired);
     held_.insert(held_.end(), fired.begin(), fired.end());
     if (step <= goal_.passed) pass_held(step);
     recorded_.clear();
@@ -43,8 +44,7 @@ class Course {
   };
 
   void make_recorders() {
-    recorders_ = std::make_unique<reference::Recorders>(model_, built_->grid, network().neurons(),
-                                                        network().adjacency());
+    recorders_ = std::make_unique<reference::Recorders>(model_, built_->grid, network());
   }
 
   void pass_held(Step now) {
@@ -77,6 +77,7 @@ class Course {
 
   void edit(ByteView text) {
     Edit edit(model_, text);
+    if (edit.renewal().synapse_types) network().settle();
     edit.apply(model_);
     if (edit.needs_build()) {
       const std::unique_ptr<Built> old = std::exchange(built_, std::make_unique<Built>(model_, audit_));

@@ -29,8 +29,29 @@ void Stdp::note(Spike spike) {
                   equations::decayed(last.slow_trace + 1, gap * slow_exponents_[spike.source])});
 }
 
-Learned Stdp::learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target,
-                    Step delay, Learned synapse) const {
+Learned Stdp::drift(const SynapseTypeSpec& type, const Modulation& modulation, const SourceTrace& trace,
+                    Step from, Step to, SourceId target, Step delay, Learned synapse) const {
+  const RuleState state = declared_state(type).value();
+  const WeightRange range = weight_range(type);
+  for (auto spike = first_after(target, std::int64_t{from} - delay);
+       trace.first != 0 && spike != spikes_[target].end(); ++spike) {
+    const auto step = static_cast<Step>(spike->step + delay);
+    const Step age = step - trace.last_step;
+    if (step > to || age > stdp_horizon(state.source.tau_ms, step_ms_)) break;
+    modulation.advance(synapse, std::exchange(from, step), step, range);
+    const double seen = equations::decayed(trace.first, age * trace_exponent(step_ms_, state.source.tau_ms));
+    visit_declared(type, [&](const auto& rule) { rule.at_target_spike(synapse, {seen}); });
+  }
+  modulation.advance(synapse, from, to, range);
+  return synapse;
+}
+
+Learned Stdp::learn(const SynapseTypeSpec& type, const Modulation* modulation, const SourceTrace& trace,
+                    Step step, SourceId target, Step delay, Learned synapse) const {
+  if (modulation != nullptr) {
+    const Step from = std::max(trace.last_step, modulation->first());
+    synapse = drift(type, *modulation, trace, from, step, target, delay, synapse);
+  }
   visit_pair_stdp(type, [&](const auto& rule) {
     synapse.weight = learn_by(rule, trace, step, target, delay, synapse.weight);
   });
@@ -76,8 +97,8 @@ Learned Stdp::follow(const Rule& rule, const SourceTrace& trace, Step step, Sour
   };
 
   bool has_paired = false;
-  for (auto spike = first_after(target, previous); spike != spikes_[target].end() && spike->step <= now;
-       ++spike) {
+  for (auto spike = first_after(target, previous);
+       !state.modulator && spike != spikes_[target].end() && spike->step <= now; ++spike) {
     const bool pairs =
         trace.first != 0 && spike->step - previous <= stdp_horizon(state.source.tau_ms, step_ms_);
     AtTargetSpike seen = {.has_paired = std::exchange(has_paired, true)};

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/reference/subset.hpp"
 
@@ -19,8 +20,13 @@ class Stdp {
   void note(Spike spike);
 
   /// The synapse after a spike sent at `step`. `trace` is from before that spike.
-  Learned learn(const SynapseTypeSpec& type, const SourceTrace& trace, Step step, SourceId target, Step delay,
-                Learned synapse) const;
+  Learned learn(const SynapseTypeSpec& type, const Modulation* modulation, const SourceTrace& trace,
+                Step step, SourceId target, Step delay, Learned synapse) const;
+
+  /// A synapse with a modulator, from the end of one step to that of another. Its source does not fire
+  /// between.
+  Learned drift(const SynapseTypeSpec& type, const Modulation& modulation, const SourceTrace& trace,
+                Step from, Step to, SourceId target, Step delay, Learned synapse) const;
 
  private:
   struct PastSpike {

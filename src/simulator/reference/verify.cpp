@@ -25,7 +25,8 @@ std::vector<bool> candidates_of(const Model& model) {
   for (const Population& population : model.populations)
     std::fill_n(is_candidate.begin() + population.neurons.first, population.recorded, true);
   for (const Projection& projection : model.projections) {
-    if (!is_all_recorded(model, projection.sources))
+    const std::optional<SourceId> transmitter = model.synapse_types[projection.type].transmitter;
+    if (!is_all_recorded(model, projection.sources) || (transmitter && !is_recorded(model, *transmitter)))
       std::fill_n(is_candidate.begin() + projection.targets.first, projection.targets.size, false);
   }
   return is_candidate;
@@ -41,14 +42,14 @@ class Follower {
   /// Takes the record's next spikes, and those among them that are of the whole sample.
   void follow(std::span<const Spike> spikes, std::span<const Spike> sampled) {
     while (!spikes.empty() && go_to(spikes[0].step)) {
-      network_.deliver(take_step(spikes));
+      std::ranges::copy(take_step(spikes), std::back_inserter(undelivered_));
       std::ranges::copy_if(take_step(sampled), std::back_inserter(recorded_),
                            [&](Spike spike) { return std::ranges::binary_search(neurons_, spike.source); });
     }
   }
 
   void finish(Step last_step) {
-    if (go_to(last_step)) compare();
+    if (go_to(last_step) && compare()) deliver();
   }
 
   const std::optional<Verdict::Difference>& difference() const { return difference_; }
@@ -62,8 +63,18 @@ class Follower {
 
   /// Returns whether all earlier steps agree. The next batch may have more spikes of this one.
   bool go_to(Step step) {
-    while (!difference_ && step_ < step && compare()) fired_ = network_.advance(++step_);
+    while (!difference_ && step_ < step && compare()) {
+      deliver();
+      fired_ = network_.advance(++step_);
+    }
     return !difference_;
+  }
+
+  /// A modulator's spikes count for all others of their step, so that must be whole.
+  void deliver() {
+    if (step_ > 0) network_.modulate(undelivered_);
+    network_.deliver(undelivered_);
+    undelivered_.clear();
   }
 
   bool compare() {
@@ -80,8 +91,9 @@ class Follower {
   reference::Network network_;
   std::vector<SourceId> neurons_;
   Step step_ = 0;
-  std::span<const Spike> fired_;  ///< In that step ...
-  std::vector<Spike> recorded_;   ///< ... and what the record has of it so far.
+  std::span<const Spike> fired_;    ///< In that step ...
+  std::vector<Spike> recorded_;     ///< ... and what the record has of it so far.
+  std::vector<Spike> undelivered_;  ///< All of that step.
   std::optional<Verdict::Difference> difference_;
 };
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "simulator/dynamics/learning/learned_weight.hpp"
+#include "simulator/synapses/synapse_model.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::sim {
@@ -15,6 +16,8 @@ struct LearningRow {
   std::span<const std::uint32_t> targets;  ///< Positions.
   std::span<const Step> delays;
   LearnedWeights weights;
+  const SourceTrace* trace =
+      nullptr;  ///< Its source's present one. Only in the engine, and with a modulator.
 };
 
 /// Rows of so many consecutive sources may come in any order, and each source is prepared about once.

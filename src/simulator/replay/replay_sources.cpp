@@ -5,7 +5,8 @@
 
 namespace spikemux::sim {
 
-ReplaySources::ReplaySources(const Model& model) : model_(model), types_(model.synapse_types.size()) {
+ReplaySources::ReplaySources(const Model& model)
+    : model_(model), types_(model.synapse_types.size()), modulations_(model) {
   for (const auto& [type, sources] : traced_sources(model)) {
     const SynapseTypeSpec& spec = model.synapse_types[type];
     if (learns(spec)) types_[type] = {sources.first, std::vector(sources.size, initial_trace(spec))};
@@ -19,7 +20,24 @@ void ReplaySources::load(SourceId source, ByteReader& in) {
   }
 }
 
+void ReplaySources::begin(const SpikeTrains& spikes) {
+  std::vector<Step> steps;
+  for (auto& [type, modulation] : modulations_) {
+    const SynapseTypeSpec& spec = model_.synapse_types[type];
+    if (modulation.last() + 1 != spikes.steps().first)
+      throw FormatError("a modulator is stored for another step");
+    std::vector<std::uint64_t> counts(spikes.steps().steps());
+    spikes.read(spec.transmitter.value(), steps);
+    for (const Step step : steps) ++counts[step - spikes.steps().first];
+    modulation.extend(spec, model_.step_ms, counts);
+  }
+}
+
 std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Slices slices, Workers& workers) {
+  for (auto& [type, modulation] : modulations_) {
+    const std::vector<Step> steps = Modulation::catch_ups(model_.synapse_types[type], spikes.steps());
+    if (!steps.empty()) modulation.forget_until(steps.back());
+  }
   NeededSteps needed(spikes.steps().last + 1, longest_learning_delay(model_));
   std::vector<NeededSteps> parts(workers.size(), needed);
   workers.run([&](Worker worker) {

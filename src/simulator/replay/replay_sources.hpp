@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/needed_steps.hpp"
 #include "spikemux/replay.hpp"
 #include "spikemux/workers.hpp"
@@ -22,6 +23,12 @@ class ReplaySources {
     return types_[type].traces[source - types_[type].first];
   }
 
+  /// They may be loaded before begin().
+  Modulations& modulations() { return modulations_; }
+  const Modulations& modulations() const { return modulations_; }
+
+  /// Before these spikes, which lie in one phase, are replayed.
+  void begin(const SpikeTrains& spikes);
   /// Moves the sources of these slices on past the spikes. Returns the steps of the targets' spikes that
   /// later ones can still ask about.
   std::vector<Interval> pass(const SpikeTrains& spikes, Slices slices, Workers& workers);
@@ -34,6 +41,7 @@ class ReplaySources {
 
   const Model& model_;
   std::vector<OfType> types_;
+  Modulations modulations_;
 };
 
 }  // namespace spikemux::sim

@@ -52,6 +52,8 @@ class ReplayTargets {
   const SynapseTypeSpec& type(SynapseType type) const { return types_[type]; }
   const ReplayedRounds& rounds(SynapseType type) const { return rounds_[type]; }
 
+  const SpikeHistory& history() const { return history_; }
+
   /// Both by position.
   std::span<const TargetGaps> gaps() const { return targets_; }
   std::span<const double> exponents() const;

@@ -1,5 +1,7 @@
 #include "simulator/replay/rule_replayer.hpp"
 
+#include "simulator/dynamics/learning/stdp_equations-inl.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::size_t usual_passages = 1 << 15;
 void RuleReplayer::add(const LearningRow& row) {
   KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
+  if (catching_up_) return replay_modulated(row, known);
   const ReplayedRounds& rounds = targets_.rounds(row.type);
   if (known.first == known.end) return rounds.pass_all(row);
 
@@ -34,13 +37,54 @@ RuleReplayer::KnownSource RuleReplayer::know(SynapseType type, SourceId source) 
     finish();
     type_ = type;
     rule_.emplace(declared_state(spec).value(), model_.step_ms);
+    catching_up_.reset();
+    if (const Modulation* modulation = sources_.modulations().find(type)) {
+      catching_up_.emplace(targets_.type(type), model_.step_ms, *modulation, targets_.history());
+      catch_ups_ = Modulation::catch_ups(spec, spikes_.steps());
+    }
   }
   spikes_.read(source, steps_);
   SourceTrace trace = sources_.trace(type, source);
   for (const Step step : steps_) batch_.add(spec, step, trace);
   const auto first = static_cast<std::uint32_t>(passages_.size());
   for (const Arrival& arrival : batch_.advance_all()) passages_.push_back({*arrival.before, arrival.step});
-  return known_[source % replay_window] = {source, first, static_cast<std::uint32_t>(passages_.size())};
+  passages_.push_back({trace, max_step});
+  return known_[source % replay_window] = {source, first, static_cast<std::uint32_t>(passages_.size() - 1)};
+}
+
+void RuleReplayer::replay_modulated(const LearningRow& row, KnownSource known) {
+  const CatchingUp& catching_up = catching_up_.value();
+  for (std::size_t i = 0; i < row.targets.size(); ++i) {
+    const std::uint32_t position = row.targets[i];
+    Learned synapse = learned_at(row.weights[i]);
+    Step from = catching_up.stored_step(passages_[known.first].before);
+    auto catch_up = catch_ups_.begin();
+    std::uint32_t round = 0;
+    const Gap* gap = targets_.gaps()[position].present;
+    for (std::uint32_t passage = known.first;; ++passage) {
+      const auto& [before, step] = passages_[passage];
+      const CatchingUp::Ends ends = {before, position, row.delays[i]};
+      for (; catch_up != catch_ups_.end() && (*catch_up < step || passage == known.end); ++catch_up) {
+        synapse = catching_up.between(std::exchange(from, *catch_up), *catch_up, ends, synapse);
+        synapse.weight = targets_.rounds(type_).pass(position, round, from + 1.0, synapse.weight);
+      }
+      if (passage == known.end) break;
+      synapse = catching_up.between(std::exchange(from, step), step, ends, synapse);
+      const double now = static_cast<double>(step) - ends.delay;
+      while (gap->end < now) ++gap;
+      while (gap->trace != 0 && gap[-1].end >= now) --gap;
+      const auto fallen = [](double trace, double steps, double exponent) {
+        return trace == 0 ? 0 : HWY_NAMESPACE::decayed(trace, steps * exponent);
+      };
+      const AtSourceSpike seen = {
+          fallen(before.first, step - before.last_step, rule_->source_exponent),
+          fallen(before.second, step - before.last_step, rule_->second_source_exponent),
+          fallen(rule_->state.target == Counting::all ? gap->trace : std::min(gap->trace, 1.0),
+                 now - gap[-1].end, targets_.exponents()[position])};
+      visit_declared(targets_.type(type_), [&](const auto& rule) { rule.at_source_spike(synapse, seen); });
+    }
+    sim::store(synapse, row.weights[i]);
+  }
 }
 
 void RuleReplayer::finish() {

@@ -2,6 +2,7 @@
 // if that is due, and then its source's if that is.
 #pragma once
 
+#include "simulator/dynamics/learning/catching_up.hpp"
 #include "simulator/dynamics/learning/rule_columns.hpp"
 #include "simulator/replay/learning_row.hpp"
 #include "simulator/replay/replay_sources.hpp"
@@ -25,7 +26,7 @@ class RuleReplayer {
     SourceTrace before;
     Step step;
   };
-  /// A source's passages.
+  /// A source's passages. One more lies at the `end`, with only the traces after them.
   struct KnownSource {
     SourceId source = ~SourceId{0};
     std::uint32_t first = 0;
@@ -44,6 +45,8 @@ class RuleReplayer {
   };
 
   KnownSource know(SynapseType type, SourceId source);
+  /// With a modulator, one synapse at a time goes through its source's spikes and the catch-ups.
+  void replay_modulated(const LearningRow& row, KnownSource known);
   void take_turn();
   void pass_target_spikes();
   void pass_source_spikes();
@@ -63,6 +66,8 @@ class RuleReplayer {
 
   SynapseType type_ = 0;  // of all lanes
   std::optional<SteppedRule> rule_;
+  std::optional<CatchingUp> catching_up_;  // if it has a modulator
+  std::vector<Step> catch_ups_;
   std::vector<Lane> lanes_;
   RuleColumns columns_;
   std::array<Lane*, RuleColumns::capacity> chosen_{};  // by column

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/dynamics/groups/saved_neuron.hpp"
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 
 namespace spikemux::sim {
@@ -23,8 +24,9 @@ StoredNeuron::StoredNeuron(const Model& model, SourceId neuron, ByteView item) {
   take_pending_input(shape.ports, in);
   traces = in.rest();
   read_traces(model, in);
+  traces = traces.first(traces.size() - in.rest().size());
+  modulations = Modulations::take_stored(model, neuron, in);
   history = in.rest();
-  traces = traces.first(traces.size() - history.size());
 }
 
 void StoredNeuron::copy_weights(std::span<double> into) const {

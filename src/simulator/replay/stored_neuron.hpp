@@ -18,8 +18,9 @@ struct StoredNeuron {
   void copy_weights(std::span<double> into) const;
 
   ByteView weights;
-  ByteView traces;   ///< Of the neuron as a source: see read_traces().
-  ByteView history;  ///< For SpikeHistory::load(). Empty if there are no weights.
+  ByteView traces;       ///< Of the neuron as a source: see read_traces().
+  ByteView modulations;  ///< For Modulations::load().
+  ByteView history;      ///< For SpikeHistory::load(). Empty if there are no weights.
 };
 
 /// Takes one neuron's pending sums from `in`.

@@ -35,6 +35,21 @@ struct WeightRange {
   double high = 0;
 };
 
+/// A third factor, such as dopamine. Its *level* rises with each spike of the type's volume_transmitter, and
+/// decays in between. Learned::own is then an eligibility trace: it decays too, and the weight changes all
+/// the time, by own * (level - baseline) in each ms. No synapse is visited for that: see Modulation.
+///
+/// Such a rule's handlers change only `own`, read neither has_paired nor a slow trace, and change nothing for
+/// a target's spike with a source_trace of 0.
+struct DeclaredModulator {
+  double tau_ms = 0;
+  double initial = 0;
+  double increment = 0;  ///< At a spike.
+  double baseline = 0;
+  double own_tau_ms = 0;
+  WeightRange range;  ///< The weight is held within it in every step.
+};
+
 struct RuleState {
   /// Its time constant sets the stdp_horizon().
   DeclaredTrace source;
@@ -45,6 +60,7 @@ struct RuleState {
   bool has_slow_target = false;
   /// Learned::own at time 0. Without it, a synapse keeps only its weight.
   std::optional<double> own = {};
+  std::optional<DeclaredModulator> modulator = {};
 };
 
 /// What one synapse keeps.

@@ -21,6 +21,7 @@
 
 #include "simulator/synapses/normalization.hpp"
 #include "simulator/synapses/static_synapse.hpp"
+#include "simulator/synapses/stdp_dopamine_synapse.hpp"
 #include "simulator/synapses/stdp_nn_synapses.hpp"
 #include "simulator/synapses/stdp_pl_synapse_hom.hpp"
 #include "simulator/synapses/stdp_synapse.hpp"
@@ -35,7 +36,7 @@ namespace spikemux::sim {
 using SynapseModel =
     std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse, BoundedStdpSynapse,
                  BoundedStdpSynapseHom, VogelsSprekelerSynapse, StdpTripletSynapse, StdpNnSymmSynapse,
-                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse>;
+                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse, StdpDopamineSynapse>;
 
 /// The parameters for the sources' spikes after `start`. They differ in no time constant or initial value.
 struct RulePhase {
@@ -54,11 +55,21 @@ struct SynapseTypeSpec {
     return now;
   }
 
+  /// The first step from `first` on that has a round of normalization, or ends a phase. Past max_step if
+  /// there is none.
+  std::uint64_t next_change(Step first) const {
+    const auto phase = std::ranges::lower_bound(schedule, first, {}, &RulePhase::start);
+    const std::uint64_t end = phase != schedule.end() ? phase->start : std::uint64_t{max_step} + 1;
+    return normalization ? std::min(end, normalization->step_after(normalization->rounds_until(first - 1)))
+                         : end;
+  }
+
   std::string name;
   SynapseModel model;
   // Only if it learns.
   std::vector<RulePhase> schedule = {};  ///< By ascending start.
   std::optional<Normalization> normalization = {};
+  std::optional<SourceId> transmitter = {};  ///< If its rule has a modulator: the volume_transmitter.
 };
 
 /// Each model with its defaults.
@@ -164,13 +175,19 @@ inline std::optional<double> initial_own(const SynapseTypeSpec& type) {
   return declared_state(type).value_or(RuleState()).own;
 }
 
+inline std::optional<DeclaredModulator> modulator_of(const SynapseTypeSpec& type) {
+  return declared_state(type).value_or(RuleState()).modulator;
+}
+
 /// What a synapse has of a Learned, in its record and in a checkpoint: the weight, and then any own value.
 inline unsigned learned_doubles(const SynapseTypeSpec& type) {
   return !learns(type) ? 0 : initial_own(type) ? 2 : 1;
 }
 
-/// Its Wmax, if it has one. All that it delivers has that sign.
+/// Its Wmax, if it has one, or a Wmin that lies further from 0. All that it delivers has that sign.
 inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
+  if (const auto modulator = modulator_of(type))
+    return modulator->range.low < 0 ? modulator->range.low : modulator->range.high;
   std::optional<double> bound;
   visit_plastic(type, [&]<class Model>(const Model& synapse) {
     if constexpr (Model::plasticity == Plasticity::learning) {
@@ -182,6 +199,7 @@ inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
 
 /// Of a type that learns.
 inline WeightRange weight_range(const SynapseTypeSpec& type) {
+  if (const auto modulator = modulator_of(type)) return modulator->range;
   const double bound = bound_of(type).value_or(std::numeric_limits<double>::infinity());
   return {std::min(bound, 0.0), std::max(bound, 0.0)};
 }

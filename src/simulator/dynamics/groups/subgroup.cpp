@@ -462,6 +462,8 @@ constexpr Kernels kernels_of<Model> = {advance_neurons<Model, SharedCoefficients
                                        advance_neurons<Model, VaryingCoefficients, Input::any>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
+template <>
+constexpr Kernels kernels_of<VolumeTransmitter> = kernels_of<ParrotNeuron>;
 
 /// The mere branch to a model's substeps made its usual step 30% slower.
 template <class Model>

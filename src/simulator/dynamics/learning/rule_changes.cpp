@@ -1,5 +1,7 @@
 #include "simulator/dynamics/learning/rule_changes.hpp"
 
+#include "simulator/dynamics/learning/modulation.hpp"
+
 #include <algorithm>
 
 namespace spikemux::sim {
@@ -26,15 +28,16 @@ void RuleChanges::change_weights(const SteppedRule& rule) {
   std::fill_n(has_paired_.begin(), work_.batch->size, 0);
   for (std::size_t lane = 0; has_own() && lane < work_.batch->size; ++lane)
     owns_[lane] = own_after(weight_in_record(lane)).value;
+  if (rule.state.modulator) std::fill_n(steps_.begin(), work_.batch->size, 0);
   pass_chains(rule);
   for (std::size_t nth = work_.rounds.size(); nth-- > 0;) {
     const double* traces = rule.state.has_slow_target ? work_.history.slow->of_newest(nth) : nullptr;
     pass_round(rule, work_.rounds[nth],
                [=](std::size_t /*i*/, std::size_t target) { return traces[target]; });
   }
-  pass_forgotten_spikes(rule);
+  if (!rule.state.modulator) pass_forgotten_spikes(rule);
   let_source_traces_fall(rule);
-  pass_source_spikes();
+  pass_source_spikes(rule);
 }
 
 void RuleChanges::load(std::span<const SynapseKey> keys) {
@@ -70,6 +73,7 @@ void RuleChanges::pass_round(const SteppedRule& rule, const Round& round, SlowTr
     } else {
       std::fill_n(columns_.slow_target_traces.begin(), size, 0);
     }
+    if (rule.state.modulator) advance_to_targets(rule, round, first, size);
     work_.fetch_some();
     columns_.source_traces.fall(size);
     columns_.pass_target_spikes(type(), size);
@@ -140,7 +144,41 @@ void RuleChanges::let_source_traces_fall(const SteppedRule& rule) {
   }
 }
 
-void RuleChanges::pass_source_spikes() {
+inline void RuleChanges::advance(const Modulation& modulation, WeightRange range, std::size_t column,
+                                 Step from, Step to) {
+  Learned synapse = {columns_.weights[column], columns_.owns[column]};
+  modulation.advance(synapse, from, to, range);
+  columns_.weights[column] = synapse.weight;
+  columns_.owns[column] = synapse.own;
+}
+
+void RuleChanges::advance_to_targets(const SteppedRule& rule, const Round& round, std::size_t first,
+                                     std::size_t size) {
+  const Modulation& modulation = *work_.batch->synapses.modulation;
+  const WeightRange range = rule.state.modulator.value().range;
+  const SourceTrace* sources = work_.batch->source_traces.data();
+  for (std::size_t i = 0; i < size; ++i) {
+    const SynapseKey& key = round.keys[first + i];
+    const Step origin = sources[row_of(key)].last_step, step = origin + round.ages[first + i];
+    if (step <= modulation.first()) columns_.source_traces.values[i] = 0;  // A catch-up has seen it.
+    const Step before = std::exchange(steps_[synapse_of(key)], step);
+    advance(modulation, range, i, std::max({before, origin, modulation.first()}), step);
+  }
+}
+
+void RuleChanges::advance_to_sources(const SteppedRule& rule, std::size_t first, std::size_t size) {
+  const StdpBatch& batch = *work_.batch;
+  const Modulation& modulation = *batch.synapses.modulation;
+  const WeightRange range = rule.state.modulator.value().range;
+  for (std::size_t i = 0; i < size; ++i) {
+    const std::size_t row = row_of(work_.keys[first + i]);
+    advance(modulation, range, i,
+            std::max({steps_[first + i], batch.source_traces[row].last_step, modulation.first()}),
+            step_of(batch, row));
+  }
+}
+
+void RuleChanges::pass_source_spikes(const SteppedRule& rule) {
   const StdpBatch& batch = *work_.batch;
   std::byte* stored = batch.base + batch.synapses.address_bytes;
   for (std::size_t first = 0; first < batch.size; first += RuleColumns::capacity) {
@@ -155,6 +193,7 @@ void RuleChanges::pass_source_spikes() {
       columns_.source_traces.values[i] = trace;
       columns_.second_source_traces.values[i] = second;
     }
+    if (rule.state.modulator) advance_to_sources(rule, first, size);
     columns_.pass_source_spikes(type(), size);
     float* delivered = work_.deliveries.weights + first;
     for (std::size_t i = 0; i < size; ++i) delivered[i] = static_cast<float>(columns_.weights[i]);

@@ -22,7 +22,11 @@ class RuleChanges {
   void pass_chains(const SteppedRule& rule);
   void pass_forgotten_spikes(const SteppedRule& rule);
   void let_source_traces_fall(const SteppedRule& rule);
-  void pass_source_spikes();
+  void pass_source_spikes(const SteppedRule& rule);
+  /// With a modulator, these take the columns' synapses up to their spikes.
+  void advance_to_targets(const SteppedRule& rule, const Round& round, std::size_t first, std::size_t size);
+  void advance_to_sources(const SteppedRule& rule, std::size_t first, std::size_t size);
+  void advance(const Modulation& modulation, WeightRange range, std::size_t column, Step from, Step to);
   /// Both between the lanes and the columns, around a target's spike.
   void load(std::span<const SynapseKey> keys);
   void store(std::span<const SynapseKey> keys);
@@ -36,8 +40,9 @@ class RuleChanges {
 
   StdpWork& work_;
   RuleColumns columns_;
-  Column<std::uint8_t> has_paired_ = {};                   // by lane
-  Column<double> owns_ = {};                               // by lane
+  Column<std::uint8_t> has_paired_ = {};  // by lane
+  Column<Step> steps_ = {};   // by lane, with a modulator: that of its last event, or 0 before the first
+  Column<double> owns_ = {};  // by lane
   StdpBatch::Array<std::array<double, 2>> at_spike_ = {};  // by row: the source's traces, fallen
 };
 

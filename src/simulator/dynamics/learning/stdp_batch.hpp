@@ -11,6 +11,8 @@
 
 namespace spikemux::sim {
 
+class Modulation;
+
 /// Learning synapses of one type, by slot. A record is an address of 2 to 4 bytes, and then the weight and
 /// any own value as doubles. The address has the target in its lowest bits, and above those the delay.
 struct LearningSynapses {
@@ -24,7 +26,8 @@ struct LearningSynapses {
   SynapseType row_type = 0;        ///< Only for the caller.
   bool lists_rows = false;         ///< For StdpBatch::taken_rows().
 
-  unsigned doubles = 1;  ///< The learned_doubles().
+  unsigned doubles = 1;                    ///< The learned_doubles().
+  const Modulation* modulation = nullptr;  ///< If the type has one.
 
   unsigned record_bytes() const { return address_bytes + doubles * sizeof(double); }
 };

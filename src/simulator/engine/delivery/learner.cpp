@@ -27,10 +27,11 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history, b
 void Learner::add(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
   SynapseStore& store = network_.stores()[type];
   const RecordFormat& format = store.format();
-  kernel_.add({&store.type(), store.record(0), format.bytes, format.target_bits, format.delay_bits,
-               format.min_delay, network_.first_target(worker_, type, rows), type,
-               lists_rows_ || !store.doubles().empty(), store.learned_doubles()},
-              rows, arrivals);
+  kernel_.add(
+      {&store.type(), store.record(0), format.bytes, format.target_bits, format.delay_bits, format.min_delay,
+       network_.first_target(worker_, type, rows), type, lists_rows_ || !store.doubles().empty(),
+       store.learned_doubles(), network_.modulations().find(network_.row_types().model_type(type))},
+      rows, arrivals);
 }
 
 void Learner::add_unsorted(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {

@@ -55,6 +55,17 @@ void Network::make_stores(Step longest_delay, const EngineOptions& options) {
   }
 }
 
+const SourceTrace& Network::trace_of(SynapseType row_type, const Row& row) {
+  if (!blocks_) return stores_[row_type].traces()[row.id];
+  const SynapseType whole = row_types_.whole_of(row_type);
+  std::size_t before = 0;
+  for (const SourceRange range : blocks_->sources(whole)) {
+    if (row.source < range.end) return stores_[whole].traces()[before + row.source - range.first];
+    before += range.end - range.first;
+  }
+  throw std::logic_error("a row's source has no trace");
+}
+
 void Network::build_in_exchange(Workers& workers, const EngineOptions& options,
                                 std::span<StretchMeter> stretches) {
   std::optional<SourceBins> bins(std::in_place, model_, row_types_, share_);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/engine/rows/block_rows.hpp"
 #include "simulator/engine/rows/delivery_batch.hpp"
 #include "simulator/wiring/wiring.hpp"
@@ -47,6 +48,9 @@ class Network {
     for (auto& [type, present] : scheduled_) present.model = model_.synapse_types[type].in_step(step).model;
   }
 
+  /// Of a row of a type that has traces.
+  const SourceTrace& trace_of(SynapseType row_type, const Row& row);
+  Modulations& modulations() { return modulations_; }
   /// Whether a row type's records hold just what their targets are to add.
   bool has_plain_weights(SynapseType type) const;
   /// Whether a block's rows of this feed are sorted by delay, to be KeptRows.
@@ -136,6 +140,7 @@ class Network {
   std::optional<InputGeometry> geometry_;
   std::map<SynapseType, SynapseTypeSpec> scheduled_;  // by the model's type
   std::vector<SynapseStore> stores_;
+  Modulations modulations_{model_};
   std::vector<std::uint32_t> learning_onto_;
   std::vector<std::uint32_t> owns_onto_;  // empty unless the model has_own_values()
   Digest digest_ = 0;

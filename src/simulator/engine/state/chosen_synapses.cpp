@@ -1,5 +1,7 @@
 #include "simulator/engine/state/chosen_synapses.hpp"
 
+#include "simulator/engine/state/modulated_synapses.hpp"
+
 #include <algorithm>
 
 namespace spikemux::sim {
@@ -30,11 +32,12 @@ std::vector<bool> sources_to_read(const Network& network, const SynapseChoice& c
 
 }  // namespace
 
-void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choice,
-                  const LearnedVisitor& visit) {
+void visit_chosen(Network& network, Workers& workers, const SpikeHistory& history,
+                  const SynapseChoice& choice, const LearnedVisitor& visit) {
   const std::vector<bool> is_source = sources_to_read(network, choice);
   const std::vector<bool> is_target = marks_of(choice.targets, network.model());
   const std::span<const SourceId> neurons = network.share().neurons();
+  const std::optional<CatchingUp> modulated = catching_up_of(network, history, choice.type);
   workers.run([&](Worker worker) {
     DeliveryBatch batch;
     const auto visit_rows = [&](SynapseType type) {
@@ -47,9 +50,13 @@ void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choic
         for (std::size_t i = 0; i < batch.size; ++i) {
           const SourceId target = neurons[batch.positions[i]];
           if (!is_target[target]) continue;
-          double weight = weights[i].value;
+          const double present = !modulated ? weights[i].value
+                                            : modulated->present_weight({network.trace_of(type, row),
+                                                                         batch.positions[i], batch.delays[i]},
+                                                                        learned_at(weights[i]));
+          double weight = present;
           visit(worker, {row.source, target, port, batch.delays[i]}, weight);
-          weights[i].value = weight;
+          if (!modulated || weight != present) weights[i].value = weight;
         }
       });
     };

@@ -7,7 +7,7 @@
 namespace spikemux::sim {
 
 /// See Engine::visit_learned.
-void visit_chosen(Network& network, Workers& workers, const SynapseChoice& choice,
-                  const LearnedVisitor& visit);
+void visit_chosen(Network& network, Workers& workers, const SpikeHistory& history,
+                  const SynapseChoice& choice, const LearnedVisitor& visit);
 
 }  // namespace spikemux::sim

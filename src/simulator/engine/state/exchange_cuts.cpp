@@ -1,17 +1,15 @@
 #include "simulator/engine/state/exchange_cuts.hpp"
 
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/engine/state/weight_samplers.hpp"
 
 namespace spikemux::sim {
 
 std::uint64_t next_stop(const Model& model, Step first) {
   std::uint64_t next = std::uint64_t{max_step} + 1;
-  for (const SynapseTypeSpec& type : model.synapse_types) {
-    if (const auto& rounds = type.normalization)
-      next = std::min(next, rounds->step_after(rounds->rounds_until(first - 1)));
-    const auto phase = std::ranges::lower_bound(type.schedule, first, {}, &RulePhase::start);
-    if (phase != type.schedule.end()) next = std::min<std::uint64_t>(next, phase->start);
-  }
+  for (const SynapseTypeSpec& type : model.synapse_types)
+    next =
+        std::min(next, type.transmitter ? Modulation::next_catch_up(type, first) : type.next_change(first));
   return next;
 }
 

@@ -7,7 +7,7 @@
 namespace spikemux::sim {
 
 /// The first step from `first` on after which learning synapses change without a spike: by a round of
-/// normalization, or by their schedule. Past max_step if there is none.
+/// normalization, by their schedule, or to catch up with a modulator. Past max_step if there is none.
 std::uint64_t next_stop(const Model& model, Step first);
 
 /// The last step of the first exchange of `steps`. Weight samples end one too.

@@ -89,7 +89,8 @@ void LearningRows::visit_rows(Worker worker, SynapseType type, std::span<const R
       positions[i] = first_target + format.target_of(address);
       delays[i] = format.delay_of(address);
     }
-    visit({model_type, row.source, positions, delays, store.learned(row.first)});
+    visit({model_type, row.source, positions, delays, store.learned(row.first),
+           store.type().transmitter ? &network_.trace_of(type, row) : nullptr});
   }
 }
 

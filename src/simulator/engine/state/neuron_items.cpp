@@ -65,6 +65,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
     for (Port port = 0; port < ports; ++port) out.raw(tile_input[port][in_tile]);
   }
   neurons_.traces().save(position, out);
+  network_.modulations().save(network_.model(), neuron, out);
   if (network_.learning_onto(position) > 0) neurons_.history()->save(position, out);
   if (network_.learning_onto(position) > 0 && has_factors_) factors_.save(position, out);
   if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
@@ -91,6 +92,8 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   const Port ports = population_of(network_.model(), neuron).ports;
   for (Port port = 0; port < ports; ++port) stored_input_[port].load(worker, position, in);
   neurons_.traces().load(position, in);
+  network_.modulations().load(network_.model(), neuron,
+                              Modulations::take_stored(network_.model(), neuron, in));
   if (network_.learning_onto(position) > 0) neurons_.history()->load(position, in);
   if (network_.learning_onto(position) > 0 && has_factors_)
     factors_.load(position, in.raw(RoundFactors::stored_bytes(in.rest())));
@@ -107,6 +110,7 @@ void NeuronItems::reset() {
   workers_.run([&](Worker worker) { neurons_.reset(worker); });
   if (neurons_.history() != nullptr) draw_first_weights(network_.model(), network_, workers_);
   neurons_.traces().clear();
+  network_.modulations() = Modulations(network_.model());
 }
 
 }  // namespace spikemux::sim

@@ -1,8 +1,9 @@
 // A process's state as a checkpoint's items, one for each neuron.
 //
-// An item is the neuron's learning weights, its state, each port's pending sums, its traces and its history.
-// If its spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has
-// no weights. One with only some slices serves a replay, and has no sums. Both end with any RoundFactors.
+// An item is the neuron's learning weights, its state, each port's pending sums, its traces, any Modulations
+// and its history. If its spikes in flight follow, they stand for all pending input, and there are no sums. A
+// brief item has no weights. One with only some slices serves a replay, and has no sums. Both end with any
+// RoundFactors.
 #pragma once
 
 #include <atomic>

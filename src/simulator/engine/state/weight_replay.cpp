@@ -7,6 +7,7 @@
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/learning_rows.hpp"
+#include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/replay/phases.hpp"
@@ -60,12 +61,14 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     const StoredNeuron stored(model, neuron, buffers[worker]);
     stored.copy_weights(weights);
     targets.load(position, stored.history);
+    sources.modulations().load(model, neuron, stored.modulations);
     if (!is_in(past.stored & past.needed, neuron)) return;
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
   };
   write_learned_weights(network, workers, load, past.stored, &list_room);
   if (past.base_step == past.step) return;
+  share_modulations(model, network.placement(), communicator, sources.modulations());
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);
   const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
@@ -142,6 +145,7 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   while (const SpikeTrains* all = past.next_spikes()) {
     targets.tabulate_decays();
     for (const auto& spikes : cut_into_phases(model, *all)) {
+      sources.begin(*spikes);
       targets.begin(spikes->steps(), past.step);
       workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
       workers.run([&](Worker worker) {
@@ -173,14 +177,21 @@ void WeightReplay::add_weights_to_items(Network& network, Workers& workers, Item
   });
 }
 
-Digest digest_of_weights(Network& network, Workers& workers) {
+Digest digest_of_weights(Network& network, Workers& workers, const SpikeHistory& history) {
+  std::map<SynapseType, CatchingUp> modulated;
+  for (const auto& [type, modulation] : network.modulations())
+    modulated.emplace(type, catching_up_of(network, history, type).value());
   LearningRows rows(network, all_slices);
   std::vector<Digest> sums(workers.size());
   workers.run([&, neurons = network.share().neurons()](Worker worker) {
     Digest sum = 0;
     rows.pass(worker, [&](const LearningRow& row) {
       for (std::size_t i = 0; i < row.targets.size(); ++i) {
-        sum += weight_digest(row.source, neurons[row.targets[i]], row.weights[i].value);
+        const double weight = row.trace == nullptr ? row.weights[i].value
+                                                   : modulated.at(row.type).present_weight(
+                                                         {*row.trace, row.targets[i], row.delays[i]},
+                                                         learned_at(row.weights[i]));
+        sum += weight_digest(row.source, neurons[row.targets[i]], weight);
       }
     });
     sums[worker] = sum;

@@ -27,6 +27,6 @@ class WeightReplay {
 };
 
 /// This process's term of the sum of weight_digest() over all learning synapses.
-Digest digest_of_weights(Network& network, Workers& workers);
+Digest digest_of_weights(Network& network, Workers& workers, const SpikeHistory& history);
 
 }  // namespace spikemux::sim

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/engine/state/modulated_synapses.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -34,7 +35,8 @@ struct SampledWeights {
       }
     }
     if (places.empty()) return;
-    weights = std::vector<const WeightInRecord*>(room);
+    weights = std::vector<WeightInRecord*>(room);
+    if (network.modulations().find(type) != nullptr) ends.resize(room);
     LargeArray<SourceId> sources(room);
     const auto row_types = network.row_types().all_of(type);
     for (const SynapseType row_type : row_types) {
@@ -66,12 +68,14 @@ struct SampledWeights {
             place.first + std::atomic_ref(place.count).fetch_add(1, std::memory_order_relaxed);
         weights[at] = &network.stores()[row_type].learned(row.first)[i];
         sources[at] = row.source;
+        if (!ends.empty())
+          ends[at] = {weights[at], &network.trace_of(row_type, row), batch.positions[i], batch.delays[i]};
       }
     });
   }
 
   void sort(std::size_t first, std::size_t end, const LargeArray<SourceId>& sources) {
-    std::vector<std::pair<SourceId, const WeightInRecord*>> list;
+    std::vector<std::pair<SourceId, WeightInRecord*>> list;
     for (std::size_t at = first; at < end; ++at) list.emplace_back(sources[at], weights[at]);
     std::ranges::sort(list);
     for (std::size_t i = 0; i < list.size(); ++i) weights[first + i] = list[i].second;
@@ -81,15 +85,26 @@ struct SampledWeights {
   void merge_ports(const Wiring& wiring, SynapseType type, const Place& place) {
     std::vector<Connection> list = std::move(connections_onto(wiring, {&place.neuron, 1}).front());
     std::erase_if(list, [&](const Connection& each) { return each.type != type; });
-    const std::vector<const WeightInRecord*> by_port(&weights[place.first],
-                                                     &weights[place.first] + place.count);
+    const std::vector<WeightInRecord*> by_port(&weights[place.first], &weights[place.first] + place.count);
     for (std::size_t next = 0; const std::size_t i : stored_order(list))
       weights[place.first + i] = by_port[next++];
   }
 
+  /// They were found in another order than the weights now have.
+  std::vector<SampledEnds> ends_by_place() {
+    std::ranges::sort(ends, {}, &SampledEnds::weight);
+    std::vector<SampledEnds> ordered(ends.size());
+    for (std::size_t at = 0; at < ends.size(); ++at) {
+      if (weights[at] != nullptr)
+        ordered[at] = *std::ranges::lower_bound(ends, weights[at], {}, &SampledEnds::weight);
+    }
+    return ordered;
+  }
+
   static constexpr std::uint32_t none = ~0U;
   std::vector<Place> places;
-  std::vector<const WeightInRecord*> weights;
+  std::vector<WeightInRecord*> weights;
+  std::vector<SampledEnds> ends;
 };
 
 }  // namespace
@@ -105,26 +120,35 @@ std::optional<Step> first_weight_sample(const Model& model, Interval steps) {
   return first;
 }
 
-WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& store) : workers_(workers) {
+WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& store)
+    : network_(network), workers_(workers) {
   for (const Recorder& recorder : network.model().recorders) {
     const auto add = [&](const WeightSampler& sampler) {
       if (!learns(network.model().synapse_types[sampler.type])) return;
       SampledWeights found(network, workers, sampler.type, recorder.neurons);
       SampleFrames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
-      samplers_.push_back({&recorder, frames, std::move(found.weights)});
+      std::vector<SampledEnds> ends = found.ends_by_place();
+      samplers_.push_back({&recorder, frames, std::move(found.weights), std::move(ends)});
     };
     std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
   }
 }
 
-void WeightSamplers::sample(Step step) {
+void WeightSamplers::sample(Step step, const SpikeHistory& history) {
   for (const Sampler& sampler : samplers_) {
     if (sampler.frames == nullptr || !sampler.recorder->samples_in(step)) continue;
     double* values = sampler.frames->at(step);
+    const std::optional<CatchingUp> modulated =
+        catching_up_of(network_, history, std::get<WeightSampler>(sampler.recorder->model).type);
+    const auto present = [&](std::size_t at) {
+      const SampledEnds& ends = sampler.ends[at];
+      return modulated->present_weight({*ends.source, ends.target, ends.delay},
+                                       learned_at(*sampler.weights[at]));
+    };
     workers_.run([&](Worker worker) {
       for (const Place& place : part_for(worker, workers_.size(), sampler.frames->places())) {
         for (std::size_t at = place.first; at < place.first + place.count; ++at)
-          values[at] = sampler.weights[at]->value;
+          values[at] = modulated ? present(at) : sampler.weights[at]->value;
       }
     });
   }

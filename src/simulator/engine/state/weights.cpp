@@ -4,6 +4,7 @@
 
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/replay/phases.hpp"
 #include "simulator/replay/row_replayer.hpp"
@@ -36,6 +37,7 @@ class StoredWeights {
       Stage& stage = stages_.emplace_back(Stage{*past});
       if (const SpikeTrains* spikes = past->next_spikes()) add_phases(*spikes, stage);
     }
+    if (model.synapse_types[type].transmitter) load_sources(*checkpoint_.items, present_.emplace(model));
   }
 
   /// Says which targets fill() will get.
@@ -87,6 +89,7 @@ class StoredWeights {
       }
       for (const Phase& phase : stage.phases) replay(stage.past, phase, *replayed, lists, marks, learned);
     }
+    if (present_) catch_up(targets, lists, learned);
     for (std::size_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = learned[nth][i].weight;
     }
@@ -111,20 +114,48 @@ class StoredWeights {
 
   void add_phases(const SpikeTrains& spikes, Stage& stage) const {
     ReplaySources sources(model_);
-    if (stage.past.base != nullptr) load_sources(stage, sources);
+    if (stage.past.base != nullptr) load_sources(*stage.past.base, sources);
     for (const auto& part : cut_into_phases(model_, spikes)) {
       if (!stage.phases.empty()) sources.pass(*stage.phases.back().spikes, all_slices, *make_thread_pool(1));
+      sources.begin(*part);
       stage.phases.push_back({part, sources});
     }
   }
 
-  void load_sources(const Stage& stage, ReplaySources& sources) const {
+  /// From each source's last spike to the checkpoint.
+  void catch_up(std::span<const SourceId> targets, const ConnectionLists& lists,
+                std::span<std::vector<Learned>> learned) const {
+    const Model& model = BranchItems::are_needed(model_, step()) ? model_.origin->model : model_;
+    SpikeHistory history(model, targets);
+    const SynapseTypeSpec type = model.synapse_types[type_].in_step(step());
+    const CatchingUp catching_up(type, model.step_ms, *present_->modulations().find(type_), history);
+    Bytes item;
+    for (std::uint32_t nth = 0; nth < targets.size(); ++nth) {
+      if (lists[nth].empty()) continue;
+      checkpoint_.items->read(targets[nth], item);
+      ByteReader in(StoredNeuron(model, targets[nth], item).history);
+      history.load(nth, in);
+      for (std::size_t i = 0; const Connection& each : lists[nth]) {
+        Learned& synapse = learned[nth][i++];
+        synapse.weight =
+            catching_up.present_weight({present_->trace(type_, each.source), nth, each.delay}, synapse);
+      }
+    }
+  }
+
+  void load_sources(ItemReader& items, ReplaySources& sources) const {
     const NeuronRange range = traced_sources(model_)[type_];
     Bytes item;
     for (SourceId source = range.first; range.contains(source); ++source) {
-      stage.past.base->read(source, item);
+      items.read(source, item);
       ByteReader in(StoredNeuron(model_, source, item).traces);
       sources.load(source, in);
+    }
+    for (const SynapseTypeSpec& type : model_.synapse_types) {
+      if (!type.transmitter) continue;
+      items.read(*type.transmitter, item);
+      sources.modulations().load(model_, *type.transmitter,
+                                 StoredNeuron(model_, *type.transmitter, item).modulations);
     }
   }
 
@@ -167,6 +198,7 @@ class StoredWeights {
   SynapseType type_;
   StoredCheckpoint checkpoint_;
   std::vector<Stage> stages_;
+  std::optional<ReplaySources> present_;  // at the checkpoint, if the type has a modulator
   std::optional<Wiring> others_;
   std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin
 };

@@ -107,7 +107,7 @@ class BranchLimits {
     const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
     if (!change.key.starts_with("params.")) return {};
     const std::string parameter = change.key.substr(change.key.find('.') + 1);
-    if (parameter == "Wmax" && reverses_weights(origin_, branch_, *change.now))
+    if ((parameter == "Wmax" || parameter == "Wmin") && reverses_weights(origin_, branch_, *change.now))
       return {"the weights that the origin has learned need a Wmax of their own sign"};
     if (is_overruled(*change.now, parameter))
       return no_effect_since("its schedule has set another value by now");
@@ -149,6 +149,9 @@ class BranchLimits {
     const auto takes_weights = [&](const Population& each) {
       return !each.model->counts_spikes && overlap(now.targets, each.neurons) > 0;
     };
+    const bool scales = before != now.gain || (now.rescaling && now.rescaling->step == step_);
+    if (scales && branch_.synapse_types[now.type].transmitter)
+      return {"weights that follow a volume_transmitter cannot be scaled in a branch"};
     if (rescales({before, origin_.projections[*change.now].rescaling}, {now.gain, now.rescaling}, step_))
       return {};
     if (now.rescaling && now.rescaling->step != step_ && change.key == "rescale")

@@ -203,6 +203,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.longest_tau_plus = branch.longest_tau_plus;
   read_synapse_types(document, draft);
   read_populations(document, draft);
+  read_volume_transmitters(document, draft);
   std::map<Step, std::vector<Gain>> gains_until;
   for (const Table& past : document.tables("past_gains"))
     gains_until.emplace(past.get("until").whole_number(0, max_step), read_gains(past));

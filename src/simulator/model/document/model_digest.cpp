@@ -89,6 +89,7 @@ class Digester {
       if (position++ < released_parameters) return add(value);
       if (value != synapse_parameter(synapse_models[type.model.index()], name)) (*this)(name, value);
     });
+    if (type.transmitter) (*this)(std::string_view("volume_transmitter"), *type.transmitter);
     for (const RulePhase& phase : type.schedule)
       (*this)(std::string_view("phase"), phase.start, SynapseTypeSpec{"", phase.model});
     if (const auto& n = type.normalization)

@@ -110,6 +110,7 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   const bool by_source = asks_for_wiring_by_source(document);
   read_synapse_types(document, draft);
   read_populations(document, draft);
+  read_volume_transmitters(document, draft);
   read_recorders(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);

@@ -73,6 +73,7 @@ struct ModelDraft {
 /// In the order in which they must be called.
 void read_synapse_types(const Table& document, ModelDraft& draft);
 void read_populations(const Table& document, ModelDraft& draft);
+void read_volume_transmitters(const Table& document, ModelDraft& draft);
 void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);

@@ -2,6 +2,7 @@
 
 #include "simulator/model/sections/learning_protocol.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/neurons/parrot_neuron.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -41,6 +42,8 @@ void refuse_misplaced(const Table& params) {
 
 void read_parameters(const Table& params, SynapseModel& model) {
   refuse_misplaced(params);
+  if (const auto field = params.find("volume_transmitter"))
+    field->refuse("volume_transmitter is a key of the synapse type, beside params");
   Names names;
   for_each_parameter(model, [&](std::string_view name, double, SynapseCondition) { names.push_back(name); });
   params.allow_only(names, fmt::format("parameter of {}", name_of(model)));
@@ -50,6 +53,11 @@ void read_parameters(const Table& params, SynapseModel& model) {
   if (const auto* synapse = std::get_if<TsodyksSynapse>(&model);
       synapse != nullptr && synapse->x + synapse->y > 1)
     params.refuse(fmt::format("x ({}) and y ({}) must add up to at most 1", synapse->x, synapse->y));
+  if (const auto modulator = modulator_of({"", model})) {
+    const auto [low, high] = modulator->range;
+    if (low > high || (low < 0 && high > 0) || (low == 0 && high == 0))
+      params.refuse(fmt::format("Wmin ({}) and Wmax ({}) must ascend, and lie on one side of 0", low, high));
+  }
 }
 
 SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
@@ -64,7 +72,33 @@ SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
   return draft.model.synapse_types[draft.synapse_types.position_of(*parent)].model;
 }
 
+SourceId read_transmitter(const Field& field, const ModelDraft& draft) {
+  std::optional<SourceId> found;
+  if (!field.node().is_string()) {
+    found = neuron_with_id(draft.model, field.whole_number(1, UINT32_MAX));
+  } else if (const NeuronRange neurons = draft.neurons_of(field); neurons.size == 1) {
+    found = neurons.first;
+  }
+  if (!found || population_of(draft.model, *found).model->name != VolumeTransmitter::name)
+    field.must_be("the id of a volume_transmitter, or the name of a population that has just one");
+  return *found;
+}
+
 }  // namespace
+
+void read_volume_transmitters(const Table& document, ModelDraft& draft) {
+  auto& types = draft.model.synapse_types;
+  for (auto type = types.begin(); const Table& table : document.tables("synapse_type")) {
+    const auto field = table.find("volume_transmitter"), parent = table.find("copy_of");
+    if (!modulator_of(*++type)) {
+      if (field) field->refuse(fmt::format("a {} has no volume_transmitter", name_of(type->model)));
+    } else if (parent && !field) {
+      type->transmitter = types[draft.synapse_types.position_of(*parent)].transmitter;
+    } else {
+      type->transmitter = read_transmitter(table.get("volume_transmitter"), draft);
+    }
+  }
+}
 
 void read_synapse_types(const Table& document, ModelDraft& draft) {
   auto& types = draft.model.synapse_types;
@@ -74,7 +108,8 @@ void read_synapse_types(const Table& document, ModelDraft& draft) {
     if (types.size() == max_synapse_types) {
       table.refuse(fmt::format("the limit is {} synapse types, with the built-in one", max_synapse_types));
     }
-    table.allow_only({"name", "model", "copy_of", "params", "schedule", "normalization"});
+    table.allow_only(
+        {"name", "model", "copy_of", "params", "schedule", "normalization", "volume_transmitter"});
     SynapseModel model = starting_point(table, draft);
     if (const auto params = table.find("params")) read_parameters(params->table(), model);
     draft.synapse_types.declare(table.get("name"));

@@ -35,8 +35,8 @@ Range range_in(std::string_view text) {
 /// Those that learning does not pass, ascending.
 std::vector<double> bounds_of_rule(const SynapseTypeSpec& type) {
   if (!learns(type)) return {};
-  const std::optional<double> wmax = bound_of(type);
-  return wmax ? std::vector{std::min(0.0, *wmax), std::max(0.0, *wmax)} : std::vector{0.0};
+  const auto [low, high] = weight_range(type);
+  return bound_of(type) ? std::vector{low, high} : std::vector{low};
 }
 
 /// Where the weights span none, it is NumPy's.

@@ -1,0 +1,35 @@
+# Dopamine by the event
+
+## The problem
+
+NEST's `volume_transmitter` visits every `stdp_dopamine_synapse` in every slice: 1,000 visits a second, against 6 deliveries. The weight changes all the time, by c·(n − b), and must stay within its bounds meanwhile.
+
+## The design
+
+Between two of a synapse's events, c only decays. So the change is c times an integral that all synapses share. `Modulation` tabulates it by step, and an event takes two look-ups and no exponential.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| The bounds | The table is cut into *segments* wherever n − b changes sign. A weight is clipped at each cut, which equals clipping in every step. With b = 0 there is no such cut. | One clip at the next event is wrong if the weight has touched a bound and come back. A range query for the extremes would be constant in time, but not with both bounds. |
+| Cancellation in the difference of two integrals | A segment also ends when c has fallen to 1/64. | |
+| A silent source needs an old part of the table. | All synapses are *caught up* every 65,536 steps, so the table has at most 1.5 MB. | Keeping the transmitter's spikes for the oldest source. Among millions, some are always silent, so every checkpoint would hold the whole hour. |
+| A new `b` or `tau_n` | The table is state, and is stored with the transmitter. So a change acts from its step on. | Working the table out from spikes would apply it to the past. |
+| How does every process learn of the transmitter's spikes? | The transmitter is a parrot. A collective between update and delivery sums its spikes. | The exchange, in which deliveries begin before all frames have come. As a parrot, it is also in the log and the record, so replay and `verify` need nothing more. |
+| Reading a weight | A catch-up into a copy, so that a sampler changes no bit. | |
+| A script sets a weight, or a parameter. | All synapses are caught up first. Their weights go to the script's present, and c only to the spikes that have passed. | Taking c there too would lose the pairings of the held spikes. |
+
+A model with a modulator pays one collective for each interval, and does without the overlap of late rows with the update.
+
+## NEST's results
+
+`tests/data/pynest/dopamine.py` prints NEST 3.11's weights to four decimals, and its spikes, with weights and parameters set in between.
+
+NEST has two results for one network. It visits the synapses at the end of a slice, and delivers that slice's spikes afterwards. A synapse then integrates backwards, and sees the target's spikes of the rest of that slice a second time.
+With a source at 137 Hz and targets up to 100 Hz, `deliver_interval` 1 and 2500 gave weights that differed by several percent. With the long one, NEST clips only at spikes, which moved weights by 2e-4 where b was above 0.
+We compute the equations: NEST's result with a long interval, and with the bounds of a short one. Where sources fire at the ends of slices, all three agree.
+
+## What is left
+
+- With b near the mean of n, there may be a segment every few ms, and an event walks through all since the last. A bound on the total change would let weights far from their bounds skip them.
+- A script cannot read or set c and n after `Simulate`, a branch cannot scale these weights, and `from_nest` refuses them.
+- The replay takes one synapse at a time.

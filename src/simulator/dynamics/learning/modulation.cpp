@@ -1,0 +1,159 @@
+#include "simulator/dynamics/learning/modulation.hpp"
+
+#include "simulator/numerics/math.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// A difference of two integrals loses as many digits as the decay has.
+constexpr double least_decay = 1.0 / 64;
+/// Below it, a level or a trace counts as 0, which keeps clear of denormal numbers.
+constexpr double tiny = 1e-100;
+
+/// Of exp(-rate * t) over one step.
+double integral_of_decay(double rate, double step_ms) {
+  return rate == 0 ? step_ms : -math::expm1(-rate * step_ms) / rate;
+}
+
+}  // namespace
+
+std::uint64_t Modulation::next_catch_up(const SynapseTypeSpec& type, Step first) {
+  return std::min((std::uint64_t{first} + period - 1) / period * period, type.next_change(first));
+}
+
+std::vector<Step> Modulation::catch_ups(const SynapseTypeSpec& type, Interval steps) {
+  std::vector<Step> found;
+  for (; next_catch_up(type, steps.first) <= steps.last; steps.first = found.back() + 1)
+    found.push_back(static_cast<Step>(next_catch_up(type, steps.first)));
+  return found;
+}
+
+void Modulation::extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts) {
+  const DeclaredModulator rule = modulator_of(type.in_step(last() + 1)).value();
+  const double level_decay = math::exp(-step_ms / rule.tau_ms);
+  const double own_decay = std::max(tiny, math::exp(-step_ms / rule.own_tau_ms));
+  const double of_level = integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms);
+  const double of_baseline = rule.baseline * integral_of_decay(1 / rule.own_tau_ms, step_ms);
+  for (const std::uint64_t count : counts) {
+    const double gain = level_ * of_level - of_baseline;
+    const bool turns = gain != 0 && std::exchange(is_falling_, gain < 0) != (gain < 0);
+    const bool begins_segment = turns || points_.back().decay < least_decay;
+    const Point before = begins_segment ? Point() : points_.back();
+    append({before.integral + before.decay * gain, before.decay * own_decay}, begins_segment);
+    level_ =
+        (std::abs(level_) < tiny ? 0 : level_ * level_decay) + static_cast<double>(count) * rule.increment;
+  }
+  is_settled_ = false;
+}
+
+void Modulation::append(Point point, bool begins_segment) {
+  if (begins_segment) ends_.push_back(points_.back());
+  point.segment = static_cast<std::uint32_t>(ends_.size());
+  points_.push_back(point);
+}
+
+void Modulation::forget_until(Step step) {
+  points_.erase(points_.begin(), points_.begin() + (step - std::exchange(first_, step)));
+  const std::uint32_t segments = points_.front().segment;
+  ends_.erase(ends_.begin(), ends_.begin() + segments);
+  for (Point& point : points_) point.segment -= segments;
+}
+
+void Modulation::settle() {
+  for (std::vector<Point>* points : {&points_, &ends_}) {
+    for (Point& point : *points) point.integral = 0;
+  }
+  is_settled_ = true;
+}
+
+const Modulation::Point* Modulation::pass_segments(Learned& synapse, const Point& from, std::uint32_t until,
+                                                   WeightRange range) const {
+  static constexpr Point start;
+  move(synapse, from, ends_[from.segment], range);
+  for (std::uint32_t segment = from.segment + 1; segment < until && std::abs(synapse.own) >= tiny; ++segment)
+    move(synapse, start, ends_[segment], range);
+  if (std::abs(synapse.own) < tiny) synapse.own = 0;
+  return &start;
+}
+
+void Modulation::save(ByteWriter& out) const {
+  out.varint(first_);
+  out.put(level_);
+  out.varint(is_falling_ ? 1 : 0);
+  out.varint(points_.size());
+  for (std::uint32_t segment = 0; const Point& point : points_) {
+    out.put(point.integral);
+    out.put(std::exchange(segment, point.segment) == point.segment ? point.decay : -point.decay);
+  }
+}
+
+void Modulation::load(ByteReader& in) {
+  *this = Modulation(0);
+  first_ = static_cast<Step>(in.varint());
+  level_ = in.get<double>();
+  is_falling_ = in.varint() != 0;
+  const std::size_t points = in.count(2 * sizeof(double));
+  if (points == 0) throw FormatError("a modulator's stored course is empty");
+  points_.clear();
+  while (points_.size() < points) {
+    const auto integral = in.get<double>(), decay = in.get<double>();
+    if (!(std::abs(decay) > 0 && std::abs(decay) <= 1))
+      throw FormatError("a modulator's decay is out of range");
+    append({integral, std::abs(decay)}, decay < 0 && !points_.empty());
+  }
+}
+
+Modulations::Modulations(const Model& model) {
+  for (SynapseType type = 0; const SynapseTypeSpec& spec : model.synapse_types) {
+    if (spec.transmitter) by_type_.emplace(type, modulator_of(spec).value().initial);
+    ++type;
+  }
+}
+
+const Modulation* Modulations::find(SynapseType type) const {
+  const auto found = by_type_.find(type);
+  return found == by_type_.end() ? nullptr : &found->second;
+}
+
+std::vector<std::uint64_t> Modulations::count(const Model& model, Interval steps,
+                                              std::span<const Spike> spikes) const {
+  std::vector<std::uint64_t> counts(by_type_.size() * steps.steps());
+  for (std::size_t first = 0; const auto& [type, modulation] : by_type_) {
+    for (const SourceId transmitter = model.synapse_types[type].transmitter.value();
+         const Spike spike : spikes) {
+      if (spike.source == transmitter) ++counts[first + spike.step - steps.first];
+    }
+    first += steps.steps();
+  }
+  return counts;
+}
+
+void Modulations::extend(const Model& model, std::span<const std::uint64_t> counts) {
+  for (std::size_t nth = 0; auto& [type, modulation] : by_type_) {
+    const std::size_t steps = counts.size() / by_type_.size();
+    modulation.extend(model.synapse_types[type], model.step_ms, counts.subspan(nth++ * steps, steps));
+  }
+}
+
+void Modulations::save(const Model& model, SourceId neuron, ByteWriter& out) const {
+  if (!any() || !is_transmitter(model, neuron)) return;
+  Bytes all;
+  ByteWriter each(all);
+  for (const auto& [type, modulation] : by_type_) {
+    if (model.synapse_types[type].transmitter == neuron) modulation.save(each);
+  }
+  out.array(all);
+}
+
+ByteView Modulations::take_stored(const Model& model, SourceId neuron, ByteReader& in) {
+  return is_transmitter(model, neuron) ? in.view() : ByteView();
+}
+
+void Modulations::load(const Model& model, SourceId neuron, ByteView stored) {
+  ByteReader in(stored);
+  for (auto& [type, modulation] : by_type_) {
+    if (model.synapse_types[type].transmitter == neuron) modulation.load(in);
+  }
+}
+
+}  // namespace spikemux::sim

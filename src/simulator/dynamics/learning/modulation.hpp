@@ -1,0 +1,119 @@
+// The course of one type's modulator, as its synapses need it. See DeclaredModulator.
+//
+// Between two of a synapse's events, its weight changes by its own trace times an integral that is the same
+// for all synapses. So each step's integral is tabulated, from the start of its *segment*. Within a segment,
+// the level stays on one side of the baseline. The weight then moves one way, and meets its bound at most
+// once.
+//
+// A synapse is stored as of its source's last spike, or as of first() if that is later. Every so often all
+// are *caught up*, so that the table stays short. journal/dopamine.md has the reasons.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "simulator/model/model.hpp"
+#include "spikemux/bytes.hpp"
+
+namespace spikemux::sim {
+
+class Modulation {
+ public:
+  /// The steps between two catch-ups, at most. One costs about as much as two deliveries for each synapse.
+  static constexpr Step period = 1 << 16;
+  static constexpr double most_bytes = 24.0 * period;
+
+  /// At step 0.
+  explicit Modulation(double level) : level_(level) {}
+
+  /// The first step from `first` on after which the type's synapses are caught up: for the period, for a
+  /// round of normalization, or for a new phase.
+  static std::uint64_t next_catch_up(const SynapseTypeSpec& type, Step first);
+  static std::vector<Step> catch_ups(const SynapseTypeSpec& type, Interval steps);
+
+  Step first() const { return first_; }
+  Step last() const { return first_ + static_cast<Step>(points_.size() - 1); }
+
+  /// Adds a step for each of the transmitter's counts of spikes. They lie in one phase of the type.
+  void extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts);
+  /// Once all synapses are caught up to that step.
+  void forget_until(Step step);
+  /// Once their weights are, moreover, those of last().
+  void settle();
+  bool is_settled() const { return is_settled_; }
+
+  /// Takes a synapse through the time after step `from`, up to step `to`, if that is later.
+  void advance(Learned& synapse, Step from, Step to, WeightRange range) const {
+    if (to <= from) return;
+    const Point* start = &points_[from - first_];
+    const Point& end = points_[to - first_];
+    synapse.weight = range.clamp(synapse.weight);
+    if (start->segment != end.segment) [[unlikely]]
+      start = pass_segments(synapse, *start, end.segment, range);
+    move(synapse, *start, end, range);
+  }
+
+  void save(ByteWriter& out) const;
+  /// Throws FormatError.
+  void load(ByteReader& in);
+
+ private:
+  /// At the end of a step. The own trace has fallen by `decay` since the segment began.
+  struct Point {
+    double integral = 0;  ///< Of decay * (level - baseline).
+    double decay = 1;
+    std::uint32_t segment = 0;
+  };
+
+  static void move(Learned& synapse, const Point& from, const Point& to, WeightRange range) {
+    const double own_at_start = synapse.own / from.decay;
+    synapse.weight = range.clamp(synapse.weight + own_at_start * (to.integral - from.integral));
+    synapse.own = own_at_start * to.decay;
+  }
+  /// Moves on to the start of a later segment, and returns that.
+  const Point* pass_segments(Learned& synapse, const Point& from, std::uint32_t until,
+                             WeightRange range) const;
+  void append(Point point, bool begins_segment);
+
+  Step first_ = 0;
+  double level_;
+  bool is_falling_ = false;  // the integral, in the last segment
+  bool is_settled_ = false;
+  std::vector<Point> points_ = {Point()};  // from first_ on
+  std::vector<Point> ends_;                // of all segments but the last
+};
+
+/// Those of all types that have a modulator.
+class Modulations {
+ public:
+  /// At step 0.
+  explicit Modulations(const Model& model);
+
+  bool any() const { return !by_type_.empty(); }
+  /// Null for any other type.
+  const Modulation* find(SynapseType type) const;
+  auto begin() { return by_type_.begin(); }
+  auto end() { return by_type_.end(); }
+
+  /// For each type and step, the spikes of its transmitter among `spikes`. Such lists of all processes add
+  /// up.
+  std::vector<std::uint64_t> count(const Model& model, Interval steps, std::span<const Spike> spikes) const;
+  void extend(const Model& model, std::span<const std::uint64_t> counts);
+
+  /// Each type's lies in its transmitter's item, after the traces. These three do nothing for other neurons.
+  void save(const Model& model, SourceId neuron, ByteWriter& out) const;
+  static ByteView take_stored(const Model& model, SourceId neuron, ByteReader& in);
+  void load(const Model& model, SourceId neuron, ByteView stored);
+
+ private:
+  std::map<SynapseType, Modulation> by_type_;
+};
+
+inline bool is_transmitter(const Model& model, SourceId neuron) {
+  return population_of(model, neuron).model->counts_spikes &&
+         std::ranges::count(model.synapse_types, neuron, &SynapseTypeSpec::transmitter) > 0;
+}
+
+}  // namespace spikemux::sim
