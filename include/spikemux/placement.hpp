@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
@@ -39,6 +40,10 @@ class Placement {
   /// The same, but each process gets about its part of all `shares`, in whole blocks.
   static Placement blocks(std::uint64_t sources, std::span<const double> shares, std::uint32_t block_size,
                           Rank group_size = usual_group_size);
+  /// Block b lives on `owners[b % owners.size()]`, and the blocks of one entry are a *shard*. A checkpoint
+  /// that is loaded on a changed table sends only the shards that have moved.
+  static Placement of_shards(std::uint64_t sources, Rank processes, std::uint32_t block_size,
+                             std::span<const Rank> owners);
   /// Any other placement. `rank_of` is asked here, and must answer alike on all processes. Needs 10 bytes for
   /// each source.
   static Placement custom(std::uint64_t sources, Rank processes,
@@ -46,10 +51,10 @@ class Placement {
 
   std::uint64_t sources() const { return sources_; }
   Rank processes() const { return processes_; }
-  /// 1 unless it was made by blocks().
+  /// 1 unless it was made by blocks() or of_shards().
   std::uint32_t block_size() const { return block_size_; }
   /// Their sizes differ by at most one, and the larger ones come first.
-  Rank groups() const;
+  Rank groups() const { return group_count_; }
   std::uint32_t count_on(Rank rank) const;
   std::uint32_t largest_count() const;
   Rank rank_of(SourceId source) const;
@@ -60,6 +65,8 @@ class Placement {
   /// source_at() for many spikes of the rank, which name their sources by index until then.
   void name_sources(Rank rank, std::span<Spike> spikes) const;
   Digest digest() const;
+  /// The `owners` for which of_shards() puts every source where it is now.
+  std::vector<Rank> shards() const;
 
  private:
   struct Group;
@@ -68,11 +75,13 @@ class Placement {
   Group group_of_block(std::uint32_t block) const;
   /// No `shares` are equal ones.
   void form_groups(std::span<const double> shares, Rank group_size);
+  void deal_by(std::vector<std::uint16_t> owners);
 
   std::uint64_t sources_ = 0;
   Rank processes_ = 1;
   std::uint32_t block_size_ = 1;
   std::uint32_t blocks_ = 0;
+  Rank group_count_ = 1;
   std::shared_ptr<const Groups> groups_;  // null for round robin
 };
 

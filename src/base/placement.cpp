@@ -37,11 +37,13 @@ struct Turns {
 
 namespace {
 
+/// Of a process that is dealt single sources. Its share is met to about one of them.
+constexpr Rank mean_turns = 64;
+
 double sum_of(std::span<const double> shares) { return std::accumulate(shares.begin(), shares.end(), 0.0); }
 
 /// Each member's turns lie evenly among all, so that it gets its part of small populations too.
 std::vector<std::uint16_t> turns_by(std::span<const double> shares) {
-  constexpr double mean_turns = 64;
   const double sum = sum_of(shares);
   std::vector<std::pair<double, std::uint16_t>> turns;
   for (Rank member = 0; member < shares.size(); ++member) {
@@ -147,6 +149,18 @@ Placement Placement::blocks(std::uint64_t sources, std::span<const double> share
   return placement;
 }
 
+Placement Placement::of_shards(std::uint64_t sources, Rank processes, std::uint32_t block_size,
+                               std::span<const Rank> owners) {
+  // It keeps the number of groups, by which spikes are routed.
+  Placement placement =
+      blocks(sources, processes, block_size, block_size > 1 ? usual_group_size : max_processes);
+  if (sources == 0) return placement;
+  if (owners.empty() || std::ranges::max(owners) >= processes)
+    throw UsageError(fmt::format("there must be shards, and each needs one of the {} ranks", processes));
+  placement.deal_by({owners.begin(), owners.end()});
+  return placement;
+}
+
 Placement Placement::custom(std::uint64_t sources, Rank processes,
                             const std::function<Rank(SourceId)>& rank_of) {
   Placement placement = round_robin(sources, processes);
@@ -158,16 +172,32 @@ Placement Placement::custom(std::uint64_t sources, Rank processes,
     }
     ranks[source] = static_cast<std::uint16_t>(rank);
   }
-  if (sources == 0) return placement;
-  auto groups = std::make_shared<Groups>();
-  groups->each.push_back(placement.group_of_rank(0));
-  groups->each[0].turns = &groups->turns.emplace_back(std::move(ranks), processes);
-  placement.groups_ = std::move(groups);
+  if (sources > 0) placement.deal_by(std::move(ranks));
   return placement;
+}
+
+void Placement::deal_by(std::vector<std::uint16_t> owners) {
+  auto groups = std::make_shared<Groups>();
+  groups->each.push_back({0, processes_, 0, blocks_});
+  groups->each[0].turns = &groups->turns.emplace_back(std::move(owners), processes_);
+  groups_ = std::move(groups);
+}
+
+std::vector<Rank> Placement::shards() const {
+  std::uint32_t count = blocks_;
+  if (!groups_) {
+    count = std::min(count, mean_turns * processes_);
+  } else if (block_size_ == 1 && groups_->each.size() == 1) {
+    count = std::min(count, groups_->each[0].turns->length());
+  }
+  std::vector<Rank> owners(count);
+  for (std::uint32_t block = 0; block < count; ++block) owners[block] = rank_of(block * block_size_);
+  return owners;
 }
 
 void Placement::form_groups(std::span<const double> shares, Rank group_size) {
   const Rank count = std::max<Rank>(1, (processes_ + group_size / 2) / group_size);
+  group_count_ = count;
   if (count == 1 && shares.empty() && block_size_ == 1) return;
   auto groups = std::make_shared<Groups>();
   const double all = shares.empty() ? processes_ : sum_of(shares);
@@ -191,8 +221,6 @@ void Placement::form_groups(std::span<const double> shares, Rank group_size) {
   }
   groups_ = std::move(groups);
 }
-
-Rank Placement::groups() const { return groups_ ? static_cast<Rank>(groups_->each.size()) : 1; }
 
 Placement::Group Placement::group_of_rank(Rank rank) const {
   if (!groups_) return {0, processes_, 0, blocks_};

@@ -62,10 +62,14 @@ TEST(Placement, IndexesEachRanksSourcesInOrder) {
         Placement::weighted(23, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}),
         Placement::weighted(2345, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}), Placement::blocks(23, 5, 100),
         Placement::blocks(2345, 5, 7), Placement::blocks(2346, 5, 7, 2), Placement::blocks(23, 5, 10, 1),
-        Placement::blocks(23456, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}, 7, 3)}) {
+        Placement::blocks(23456, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}, 7, 3),
+        Placement::of_shards(2345, 5, 7, std::vector<Rank>{4, 0, 0, 2, 4, 1})}) {
+    const Placement tabled =
+        Placement::of_shards(placement.sources(), 5, placement.block_size(), placement.shards());
     std::vector<std::uint32_t> seen(5);
     for (SourceId source = 0; source < placement.sources(); ++source) {
       const Rank rank = placement.rank_of(source);
+      EXPECT_EQ(tabled.rank_of(source), rank);
       for (Rank any = 0; any < 5; ++any) EXPECT_EQ(placement.count_below(any, source), seen[any]);
       EXPECT_EQ(placement.rank_of(source - source % placement.block_size()), rank);
       EXPECT_EQ(placement.index_of(source), seen[rank]);
@@ -95,6 +99,7 @@ TEST(Placement, DealsBlocksInTurnWithinGroups) {
   EXPECT_NE(placement.digest(), Placement::blocks(120, 4, 10).digest());
   EXPECT_NE(Placement::blocks(120, 4, 10).digest(), Placement::round_robin(120, 4).digest());
   EXPECT_THROW(Placement::blocks(120, 4, 0), UsageError);
+  EXPECT_THROW(Placement::of_shards(120, 4, 10, std::vector<Rank>{0, 4}), UsageError);
   EXPECT_THROW(Placement::blocks(120, 4, 10, 0), UsageError);
 }
 

@@ -147,8 +147,10 @@ def test_without_room_the_links_of_a_lost_disk_are_copied_after_the_replay(lab, 
 
     writes = [line for line in (lab.path / "log").read_text().splitlines() if line.startswith("write")]
     copies = [at for at, line in enumerate(writes) if "/slices/" in line and "-parts4-" in line]
-    assert copies
+    assert copies and any("/checkpoints/bases/" in line for line in writes)
     for folder in cluster.folders[:3]:
-        last_scratch = max(at for at, line in enumerate(writes) if f"/{folder}/checkpoints/bases/" in line)
+        # The machine that has the lost one's copies needs no scratch file.
+        scratch = (at for at, line in enumerate(writes) if f"/{folder}/checkpoints/bases/" in line)
+        last_scratch = max(scratch, default=-1)
         assert all(at > last_scratch for at in copies if f"/{folder}/checkpoints/" in writes[at])
     cluster.only([0, 2]).finish()  # Machine 1 had held the only copies of the lost one.

@@ -12,6 +12,7 @@ namespace spikemux::checkpoint {
 struct Holding {
   static constexpr std::uint32_t none = std::numeric_limits<std::uint32_t>::max();
   std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
+  std::uint32_t must_send = 1;    ///< 0 if most of the part's sources are the supplier's own.
   SiteSet sites = {};
   std::uint32_t own_files = 0;
   Step tail_after = 0;
@@ -19,7 +20,10 @@ struct Holding {
   std::uint32_t links = 0;
 
   void merge(const Holding& other) {
-    supplier = std::min(supplier, other.supplier);
+    if (std::pair(other.must_send, other.supplier) < std::pair(must_send, supplier)) {
+      must_send = other.must_send;
+      supplier = other.supplier;
+    }
     for (const Machine site : other.sites.all()) sites.add(site);
     own_files += other.own_files;
     tail_after = std::max(tail_after, other.tail_after);

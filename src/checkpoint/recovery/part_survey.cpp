@@ -18,6 +18,8 @@ struct PartFile {
   PartHeader header = {};
   std::optional<Step> anchor = {};
   Chain chain = {};
+  std::uint64_t sources = 0;
+  std::uint64_t own_sources = 0;  ///< Those that this process has now.
 };
 
 std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
@@ -73,6 +75,11 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   const bool fits =
       file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
   if (!fits && !file.folder.of_origin) refuse_other_model(file.path);
+  const auto is_own = [&](const ItemEntry& entry) {
+    return context.placement.rank_of(entry.id) == context.rank();
+  };
+  file.sources = part.index().size();
+  file.own_sources = fits ? std::ranges::count_if(part.index(), is_own) : 0;
   return fits;
 }
 
@@ -102,6 +109,7 @@ Holding holding_of(const Context& context, const PartFile& file) {
   SiteSet sites;
   if (!file.folder.of_origin) sites.add(context.site());
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
+          .must_send = at_hand || 2 * file.own_sources > file.sources ? 0U : 1U,
           .sites = sites,
           .own_files = file.folder.of_origin ? 0U : 1U,
           .tail_after = file.header.tail_after,
@@ -145,6 +153,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;
     survey.supplied.push_back(file.path);
+    survey.own_sources += file.own_sources;
     if (supplier == 0) survey.own = file.path;
     supplier = Holding::none;  // this process may have several files of the part
   }

@@ -25,7 +25,7 @@ struct PartPlace {
   Rank supplier = 0;
 };
 
-/// Equal on all processes, but for the paths.
+/// Equal on all processes, but for the paths and `own_sources`.
 struct PartSurvey {
   std::vector<Rank>
       missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` and `chain` count.
@@ -36,9 +36,10 @@ struct PartSurvey {
   bool in_place = false;       ///< Both, and several sites have all copies.
   /// They have two files of every part, and a lost rack leaves one if there are several sites.
   bool is_twice_and_apart = false;
-  bool has_all_copies = false;  ///< Also a third, where a save makes one. A chain's links need none.
-  std::vector<Path> supplied;   ///< Over all processes, one file for each part.
-  std::optional<Path> own;      ///< That of them which has just this process's sources, if any has.
+  bool has_all_copies = false;    ///< Also a third, where a save makes one. A chain's links need none.
+  std::vector<Path> supplied;     ///< Over all processes, one file for each part.
+  std::optional<Path> own;        ///< That of them which has just this process's sources, if any has.
+  std::uint64_t own_sources = 0;  ///< How many of this process's sources the `supplied` ones have.
   Chain chain;
   std::vector<PartPlace> places;  ///< By part, on several sites.
   std::vector<LonePart> lone;

@@ -6,9 +6,17 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective. `supplied` holds one file for each part, over all processes. Adds this process's items to
-/// `part`, and returns the counts of the files that it supplied.
-Counts gather_own_items(const Context& context, std::span<const Path> supplied, ItemWriter& part);
+struct SuppliedPart {
+  Path file;
+  std::size_t state = 0;    ///< Tells the checkpoints or links apart that are sent together.
+  bool leaves_own = false;  ///< The supplier will read its own items in the file.
+};
+
+using ItemSink = std::function<void(std::size_t state, SourceId id, ByteView item)>;
+
+/// Collective. `supplied` holds one file for each part, over all processes. Gives this process's items to
+/// `take`, and returns the counts of the files that it supplied.
+Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take);
 
 /// Collective. The keepers must hold the record up to `step`. Returns when this process has stored its new
 /// part.

@@ -4,7 +4,9 @@
 #include <array>
 
 #include "launch/folder/checks/label.hpp"
+#include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/calibration.hpp"
+#include "launch/rank/gather.hpp"
 #include "launch/rank/saved_changes.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/engine/state/branch_items.hpp"
@@ -23,16 +25,6 @@ constexpr Duration save_and_load_time = 500ms;
 constexpr double save_and_load_s_per_byte = 1e-8;
 /// A comparison costs about as much as an interval.
 constexpr Step least_intervals_per_period = 250;
-
-template <Plain T>
-std::vector<T> gather(Communicator& communicator, const T& own) {
-  const ByteView bytes = bytes_of(own);
-  std::vector<T> values;
-  for (const Bytes& value : communicator.all_gather(Channel::main, {bytes.begin(), bytes.end()})) {
-    values.push_back(ByteReader(value).get<T>());
-  }
-  return values;
-}
 
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
   total.update += part.update;
@@ -53,7 +45,9 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Worke
       workers_(workers),
       monitor_(monitor),
       balances_(job.settings.balances && communicator.machines().count() > 1),
-      options_(job.settings.engine) {
+      options_(job.settings.engine),
+      shards_(communicator, monitor.disk_watch().watch(make_guarded_disk(job.folder, job.check_folder, {})),
+              job.folder) {
   options_.on_overflow = [this] { go_back_for_wider_sums(); };
 }
 
@@ -66,12 +60,18 @@ Digest BalancedEngine::connect() {
     forget_engine();
     widened_ = sim::with_widest_sums(job_.model);
   }
-  Shares shares = options_.shares;
+  shards_.recall();
+  sim::EngineOptions wanted = options_;
   if (balances_) {
     agree_on_shares();
-    shares = agreed_.shares == equal_shares(communicator_.size()) ? Shares() : agreed_.shares;
+    wanted.shares = agreed_.shares == equal_shares(communicator_.size()) ? Shares() : agreed_.shares;
+    wanted.hubs = agreed_.hubs;
   }
-  if (!engine_ || shares != options_.shares || agreed_.hubs != options_.hubs) build(std::move(shares));
+  wanted.moved.reset();
+  wanted.moved = shards_.deal(model(), wanted);
+  if (!engine_ || wanted.hubs != options_.hubs ||
+      wanted.placement(model(), communicator_.size()).digest() != engine_->own_placement().digest())
+    build(std::move(wanted));
   if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
   return as_begun(job_.manifest, engine_->connect());
 }
@@ -110,22 +110,17 @@ void BalancedEngine::agree_on_shares() {
   writer.array(agreed_.shares);
   writer.array(agreed_.hubs);
   writer.put(agreed_.patience);
-  const auto keep_newer = [](Bytes& total, ByteView other) {
-    const auto key = [](ByteView bytes) {
-      return std::pair(ByteReader(bytes).get<std::uint64_t>(), checksum(bytes));
-    };
-    if (key(other) > key(total)) total.assign(other.begin(), other.end());
-  };
-  const Bytes newest = communicator_.all_reduce(Channel::main, std::move(own), keep_newer);
+  const Bytes newest = newest_of_all(communicator_, std::move(own));
   ByteReader reader(newest);
   agreed_ = {reader.get<std::uint64_t>(), reader.array<double>(), reader.array<Machine>(),
              reader.get<double>()};
 
-  // A machine that took another's place may have less memory.
-  const bool fits = agreed_.number > 0 && agreed_.shares.at(communicator_.rank()) <= job_.largest_share;
-  if (all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] == 0) {
+  if (!all_fit(agreed_.shares)) {
     drop_engine();  // the calibration takes as much memory as the wiring
     agreed_ = calibrate();
+    // An eviction changes no survivor's speed, and new shares would move more than the lost shards.
+    const std::optional<Shares> former = shards_.former_shares();
+    if (!job_.evicted.empty() && agreed_.hubs.empty() && former && all_fit(*former)) agreed_.shares = *former;
     return agree_on_shares();  // so that no rounding can differ between machines
   }
   monitor_.set_moving(false);
@@ -134,6 +129,12 @@ void BalancedEngine::agree_on_shares() {
   // A run that promises to write no checkpoint has none to move at.
   if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
     judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.patience);
+}
+
+// A machine that took another's place may have less memory.
+bool BalancedEngine::all_fit(const Shares& shares) {
+  const bool fits = !shares.empty() && shares.at(communicator_.rank()) <= job_.largest_share;
+  return all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] != 0;
 }
 
 BalancedEngine::NumberedShares BalancedEngine::calibrate() {
@@ -185,11 +186,10 @@ void BalancedEngine::forget_engine() {
   engine_.reset();
 }
 
-void BalancedEngine::build(Shares shares) {
+void BalancedEngine::build(sim::EngineOptions options) {
   const TimePoint began = Clock::now();
   drop_engine();
-  options_.shares = std::move(shares);
-  options_.hubs = agreed_.hubs;
+  options_ = std::move(options);
   steps_ = 0;
   const Monitor::Building building(monitor_);
   engine_.emplace(model(), communicator_, workers_, options_);
@@ -205,6 +205,7 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
 }
 
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  shards_.store();
   steps_ += interval.last - interval.first + 1;
   if (!judge_) return engine_->advance(interval, ballot, record);
   const TimePoint now = Clock::now();

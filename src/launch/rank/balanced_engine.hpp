@@ -2,10 +2,12 @@
 //
 // With --shares auto on several machines, the first shares come from a calibration. The ranks then compare
 // their computing times now and then. To move, they ask for a stop, which saves, and the next run() builds
-// the engine anew and loads that checkpoint. A restarted rank takes over the shares of the others.
+// the engine anew and loads that checkpoint. Only the shards that change their owner are sent. A
+// restarted rank takes over the shares of the others.
 #pragma once
 
 #include "launch/rank/job.hpp"
+#include "launch/rank/kept_shards.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/rank/shares.hpp"
 
@@ -64,10 +66,11 @@ class BalancedEngine final : public PortionedSimulation {
   /// Ends the epoch, if the next can have wider sums.
   void go_back_for_wider_sums();
   void agree_on_shares();
+  bool all_fit(const Shares& shares);
   NumberedShares calibrate();
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
   void drop_engine();
-  void build(Shares shares);
+  void build(sim::EngineOptions options);
   void compare_times(Step step);
   Duration computed() const;
 
@@ -86,6 +89,7 @@ class BalancedEngine final : public PortionedSimulation {
   Duration first_build_time_{};
   Duration move_time_{};
 
+  KeptShards shards_;
   NumberedShares agreed_;
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;

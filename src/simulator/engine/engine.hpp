@@ -53,6 +53,7 @@ struct EngineOptions {
   bool always_blocks = false;  ///< Also where the engine expects no gain from them.
   /// Called before an overflow stops the run, or a save ends that holds one. It may throw in their place.
   std::function<void()> on_overflow = [] {};
+  std::optional<Placement> moved = {};  ///< Once shards have moved, placement() gives this.
 
   /// By blocks where that is likely to be faster, unless `sharing` is given.
   Placement placement(const Model& model, Rank processes) const;

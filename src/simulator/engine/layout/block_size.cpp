@@ -155,13 +155,13 @@ std::uint32_t choose_block_size(const Model& model, Rank processes, const Engine
 }  // namespace
 
 Placement EngineOptions::placement(const Model& model, Rank processes) const {
+  if (moved) return *moved;
   if (const std::uint32_t size = choose_block_size(model, processes, *this); size > 1) {
     return shares.empty() ? Placement::blocks(model.neurons(), processes, size)
                           : Placement::blocks(model.neurons(), shares, size);
   }
-  const Placement in_turn = shares.empty() ? Placement::round_robin(model.neurons(), processes)
-                                           : Placement::weighted(model.neurons(), shares);
-  return patches_pay(model, processes, threads) ? in_patches(model, in_turn) : in_turn;
+  const Placement dealt = in_turn(model, processes, shares);
+  return patches_pay(model, processes, threads) ? in_patches(model, dealt) : dealt;
 }
 
 }  // namespace spikemux::sim

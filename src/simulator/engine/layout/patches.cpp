@@ -1,5 +1,7 @@
 #include "simulator/engine/layout/patches.hpp"
 
+#include <numeric>
+
 #include "simulator/model/projection_space.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -58,22 +60,43 @@ bool patches_pay(const Model& model, Rank processes, Thread threads) {
          !patched_populations(model, processes).empty();
 }
 
+Placement in_turn(const Model& model, Rank processes, std::span<const double> shares) {
+  return shares.empty() ? Placement::round_robin(model.neurons(), processes)
+                        : Placement::weighted(model.neurons(), shares);
+}
+
+std::vector<std::uint32_t> along_patches(std::span<const Rank> patches, std::size_t shards) {
+  std::vector<std::uint32_t> line(shards);
+  std::iota(line.begin(), line.end(), 0);
+  if (!patches.empty())
+    std::ranges::stable_sort(line, {}, [&](std::uint32_t shard) { return patches[shard]; });
+  return line;
+}
+
 Placement in_patches(const Model& model, const Placement& in_turn) {
-  const std::set<const Population*> patched = patched_populations(model, in_turn.processes());
-  Digest asked_for = in_turn.digest();
+  return in_patches(model, in_turn, in_turn.shards(), in_turn.processes());
+}
+
+Placement in_patches(const Model& model, const Placement& in_turn, std::span<const Rank> patches,
+                     Rank count) {
+  const std::set<const Population*> patched = patched_populations(model, count);
+  Digest asked_for = checksum(std::as_bytes(patches), in_turn.digest());
   for (const Population* population : patched) asked_for = mix(asked_for + population->neurons.first);
   LastPatches& last = *model.last_patches;
   const std::scoped_lock lock(last.mutex);
   if (last.asked_for == asked_for) return last.placement;
 
+  const std::vector<std::uint32_t> line = along_patches(patches, patches.size());
   std::vector<Rank> ranks(model.neurons());
   for (SourceId neuron = 0; neuron < ranks.size(); ++neuron) ranks[neuron] = in_turn.rank_of(neuron);
   for (const Population* population : patched) {
     const auto [first, size] = population->neurons;
     const std::uint32_t* place = population->layer->along_curve().data();
-    for (Rank rank = 0; rank < in_turn.processes(); ++rank) {
-      const std::uint32_t count = in_turn.count_below(rank, first + size) - in_turn.count_below(rank, first);
-      for (std::uint32_t i = 0; i < count; ++i) ranks[first + *place++] = rank;
+    for (const std::uint32_t shard : line) {
+      const auto below = [&](std::size_t neuron) { return (neuron + line.size() - 1 - shard) / line.size(); };
+      const Rank rank = in_turn.rank_of(shard);
+      for (std::size_t left = below(first + size) - below(first); left > 0; --left)
+        ranks[first + *place++] = rank;
     }
   }
   last.placement =

@@ -1,0 +1,173 @@
+#include "checkpoint/recovery/own_items.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/recovery/rewrite.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// Of a state's files that a process supplies. Each takes a descriptor, an index and buffers.
+constexpr std::size_t most_read_in_place = 4;
+constexpr std::uint8_t has_moved = 0xff;
+constexpr std::size_t write_bytes = 256 << 10;
+
+[[noreturn]] void refuse_twice(SourceId id) {
+  throw FormatError(fmt::format("two parts of a checkpoint hold source {}", id));
+}
+
+}  // namespace
+
+/// The items that have come to this process, of one or more stored states.
+class MovedItems {
+ public:
+  /// Collective.
+  MovedItems(const Context& context, Step step, std::span<const PartSurvey> states, std::string_view purpose,
+             std::size_t nth)
+      : context_(context),
+        path_(context.folder_of(context.id_at(step), StateKind::base) /
+              fmt::format("{}{}", purpose, nth * context.communicator.size() + context.rank())),
+        indexes_(states.size()) {
+    std::vector<SuppliedPart> supplied;
+    for (std::size_t state = 0; state < states.size(); ++state) {
+      for (std::size_t file = 0; file < states[state].supplied.size(); ++file)
+        supplied.push_back({states[state].supplied[file], state, file < most_read_in_place});
+    }
+    counts_ = send_to_owners(context, supplied, std::bind_front(&MovedItems::add, this));
+    if (output_) finish();
+  }
+
+  /// By ascending id.
+  const std::vector<ItemEntry>& index(std::size_t state) const { return indexes_[state]; }
+  const Counts& counts() const { return counts_; }
+
+  void read(std::size_t state, SourceId id, Bytes& item) {
+    const auto entry = std::ranges::lower_bound(indexes_[state], id, {}, &ItemEntry::id);
+    if (entry == indexes_[state].end() || entry->id != id)
+      throw UsageError(fmt::format("no item was saved for source {}", id));
+    read_aheads_[state].read(input_.value(), *entry, item);
+    if (item_checksum(id, item) != entry->checksum)
+      throw Damage(input_->path(), fmt::format("the state of source {} has a wrong checksum", id));
+  }
+
+ private:
+  void add(std::size_t state, SourceId id, ByteView item) {
+    if (!output_) {
+      context_.disk.make_folder(path_.parent_path());
+      output_.emplace(context_.disk, path_);
+    }
+    indexes_.at(state).push_back(
+        {id, static_cast<std::uint32_t>(item.size()), written_ + pending_.size(), item_checksum(id, item)});
+    pending_.insert(pending_.end(), item.begin(), item.end());
+    if (pending_.size() >= write_bytes) flush();
+  }
+
+  void flush() {
+    if (!pending_.empty()) output_->file().write(written_, pending_);
+    written_ += pending_.size();
+    pending_.clear();
+  }
+
+  void finish() {
+    flush();
+    seal(output_->file(), FileKind::part, written_, encode_description({}, context_.run()));
+    input_.emplace(context_.disk, output_->unfinished_path(), FileKind::part);
+    for (std::vector<ItemEntry>& index : indexes_) {
+      std::ranges::sort(index, {}, &ItemEntry::id);
+      if (const auto twice = std::ranges::adjacent_find(index, {}, &ItemEntry::id); twice != index.end())
+        refuse_twice(twice->id);
+      read_aheads_.emplace_back(index);
+    }
+  }
+
+  const Context& context_;
+  Path path_;
+  std::vector<std::vector<ItemEntry>> indexes_;  // by state
+  Counts counts_;
+  std::optional<NewFile> output_;  // once an item has come
+  Bytes pending_;
+  std::uint64_t written_ = body_offset;
+  std::optional<SealedFile> input_;
+  std::deque<ReadAhead> read_aheads_;  // by state
+};
+
+OwnItems::OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
+                   std::size_t nth)
+    : OwnItems(context, parts,
+               std::make_shared<MovedItems>(context, step, std::span(&parts, 1), purpose, nth), 0) {}
+
+OwnItems::OwnItems(const Context& context, const PartSurvey& parts, std::shared_ptr<MovedItems> moved,
+                   std::size_t state)
+    : placement_(context.placement),
+      rank_(context.rank()),
+      anchor_(parts.anchor),
+      moved_(std::move(moved)),
+      state_(state),
+      reader_of_(placement_.count_on(rank_), has_moved) {
+  for (std::size_t file = 0; file < std::min(parts.supplied.size(), most_read_in_place); ++file) {
+    for (const ItemEntry& entry : in_place_.emplace_back(context.disk, parts.supplied[file]).index()) {
+      if (placement_.rank_of(entry.id) != rank_) continue;
+      if (std::exchange(reader_of_[placement_.index_of(entry.id)], static_cast<std::uint8_t>(file)) !=
+          has_moved)
+        refuse_twice(entry.id);
+    }
+  }
+  for (const ItemEntry& entry : moved_->index(state_)) {
+    if (reader_of_[placement_.index_of(entry.id)] != has_moved) refuse_twice(entry.id);
+  }
+}
+
+void OwnItems::read(SourceId id, Bytes& item) {
+  if (id >= placement_.sources() || placement_.rank_of(id) != rank_)
+    throw UsageError(fmt::format("rank {} loads source {}, which is not its own", rank_, id));
+  const std::uint8_t reader = reader_of_[placement_.index_of(id)];
+  reader == has_moved ? moved_->read(state_, id, item) : in_place_[reader].read(id, item);
+}
+
+const Counts& OwnItems::counts() const { return moved_->counts(); }
+
+ChainItems::ChainItems(const Context& context, Step step, const Chain& chain,
+                       std::span<const PartSurvey> surveys, const LinkFiles& links)
+    : context_(context),
+      step_(step),
+      chain_(chain),
+      surveys_(surveys.first(chain.links.size())),
+      links_(links) {
+  const std::uint64_t own = context.placement.count_on(context.rank());
+  for (const PartSurvey& parts : surveys_) {
+    const bool is_all_in_place = parts.supplied.size() <= most_read_in_place;
+    most_moved_.push_back(own - (is_all_in_place ? std::min(own, parts.own_sources) : 0));
+  }
+  most_moved_ = all_reduce(context.communicator, Channel::main, most_moved_, Reduction::max);
+}
+
+std::unique_ptr<OwnItems> ChainItems::open(std::size_t nth) {
+  if (chain_.links[nth].id.step == 0) return nullptr;
+  if (surveys_[nth].can_come_home)
+    return std::make_unique<OwnItems>(context_, step_, links_(nth), "base", nth);
+  if (nth >= end_fetched_) {
+    // The room is planned for all items of a link and a half. A whole checkpoint is as large as all links.
+    const std::uint64_t most = std::uint64_t{context_.placement.largest_count()} * 3 / 2;
+    const auto is_small = [&](std::size_t link) {
+      return link < surveys_.size() && chain_.links[link].kind() == StateKind::slices &&
+             !surveys_[link].can_come_home;
+    };
+    std::uint64_t moved = most_moved_[nth];
+    for (end_fetched_ = nth + 1; is_small(nth) && is_small(end_fetched_); ++end_fetched_) {
+      moved += most_moved_[end_fetched_];
+      if (moved > most) break;
+    }
+    first_fetched_ = nth;
+    fetched_.reset();
+    fetched_ =
+        std::make_shared<MovedItems>(context_, step_, surveys_.subspan(nth, end_fetched_ - nth), "base", nth);
+  }
+  auto items = std::make_unique<OwnItems>(context_, links_(nth), fetched_, nth - first_fetched_);
+  if (nth + 1 == end_fetched_) fetched_.reset();
+  return items;
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,63 @@
+// This process's items of stored parts, whichever layout wrote those.
+//
+// What a process supplies itself it reads where it lies. Only the items that have changed their owner are
+// sent, and they pass through a file that never gets its name.
+#pragma once
+
+#include <deque>
+
+#include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/part_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+class MovedItems;
+
+class OwnItems final : public ItemReader {
+ public:
+  /// Collective. Any two of one recovery differ in their purpose or in `nth`.
+  OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
+           std::size_t nth = 0);
+  /// For the `state`-th of those that `moved` has fetched.
+  OwnItems(const Context& context, const PartSurvey& parts, std::shared_ptr<MovedItems> moved,
+           std::size_t state);
+
+  void read(SourceId id, Bytes& item) override;
+  std::optional<Step> anchor() const { return anchor_; }
+  /// After the first constructor. Over all processes, they add up to those of the parts.
+  const Counts& counts() const;
+
+ private:
+  Placement placement_;
+  Rank rank_;
+  std::optional<Step> anchor_;
+  std::shared_ptr<MovedItems> moved_;
+  std::size_t state_;
+  std::deque<PartReader> in_place_;
+  std::vector<std::uint8_t> reader_of_;  // by a source's index
+};
+
+/// Gives the items of a chain's links, oldest first. Where few have moved, those of many links are fetched at
+/// once: each link of a lost machine lies on another disk, and all of those then send side by side.
+class ChainItems {
+ public:
+  /// Collective, as is open(). `surveys` are as the links were found, and `links` may wait for mended ones.
+  ChainItems(const Context& context, Step step, const Chain& chain, std::span<const PartSurvey> surveys,
+             const LinkFiles& links);
+
+  /// Null for the link of step 0. `nth` must ascend.
+  std::unique_ptr<OwnItems> open(std::size_t nth);
+
+ private:
+  const Context& context_;
+  Step step_;
+  const Chain& chain_;
+  std::span<const PartSurvey> surveys_;
+  const LinkFiles& links_;
+  std::vector<std::uint64_t> most_moved_;  // by link, of any process's sources
+  std::shared_ptr<MovedItems> fetched_;
+  std::size_t first_fetched_ = 0;
+  std::size_t end_fetched_ = 0;
+};
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,32 @@
+"""The table of shards lasts through evictions and resumes, and a run does without it."""
+
+import shutil
+
+from cluster import Cluster
+from lab import Lab
+
+
+def test_survivors_keep_their_table_and_a_damaged_one_costs_nothing(lab: Lab) -> None:
+    cluster = Cluster(lab, 4)
+    runs = cluster.start_endless(4, "--evict-after", 2, "--shares", "equal")
+    files = [lab.path / folder / "checkpoints/shards" for folder in cluster.folders]
+    first = files[0].read_bytes()
+    runs[1].crash()
+    shutil.rmtree(lab.path / cluster.folders[1])
+    del runs[1], files[1]
+    for run in runs:
+        run.when_logged("going on without")
+        run.when_saved_again()
+    cluster.stop(runs)
+    (moved,) = {file.read_bytes() for file in files}
+    # A table that was cut anew for three would have a quarter fewer shards.
+    assert moved != first and len(moved) > 0.9 * len(first)
+
+    left = cluster.only([0, 2, 3])
+    files[0].write_bytes(moved[:-1])
+    files[1].unlink()
+    left.resume_until(lab.soon()[1], "--processes", 3)
+    assert {file.read_bytes() for file in files} == {moved}
+    for file in files:
+        file.write_bytes(b"damaged")
+    left.finish()
