@@ -71,7 +71,7 @@ void Checker::check_result(const RunResult& result, Step last_step) {
 }
 
 Step Checker::check_record(Disk& disk) {
-  RecordReader reader(disk, run_folder);
+  RecordReader reader(disk, run_folder, 1);  // The simulated disk knows no threads.
   std::span<const Spike> expected = reference_.record_through(std::min(reader.last_step(), model_.last_step));
   for (auto spikes = reader.next(); !spikes.empty(); spikes = reader.next()) {
     if (spikes.size() > expected.size() || !std::equal(spikes.begin(), spikes.end(), expected.begin())) {
