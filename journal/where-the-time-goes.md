@@ -5,3 +5,66 @@
 The target's network had run on 64 machines, and only means and maxima were known of it. The users have 256 processes.
 With so many, is the time in computing, in sending, or in waiting for the last machine, and why is that one last?
 One machine cannot tell: the network needs 1.3 TB of memory, and its tail comes from machines that differ.
+
+256 machines of 8 cores could not be had, so this ran on **64 virtual machines of 8 cores** (AMD EPYC, AVX2), with the whole network: 80 learning areas, 10M neurons and 110 billion synapses.
+The code was `8babf1ca`. Each column is one run. These machines talk through tunnels that use their own cores, and their hosts have other tenants.
+
+```sh
+bench/whole_runs/areas.py 80 --learning > areas.toml
+bench/whole_runs/watch_machine.py notes.json --interface eth0 -- spikemux run areas.toml --out run --hosts ... --trace 300
+bench/whole_runs/time_table.py run notes-of-0.json notes-of-1.json ...
+```
+
+## The limit
+
+An interval of 1.5 ms has 1.07 billion deliveries, or 16.7 million for each machine. Each must read and write 13.6 bytes of synapses.
+The median machine streamed 38 GB/s (`bench_memory_bandwidth`; the range was 13 to 65), which gives **6 ms an interval, a real-time factor of 4, or 2.9 core-ns an event**.
+That takes perfect balance, and leaves out the neurons. The network's limit lies below it, and can overlap: 144 kB at 100 MB/s, and three hops of 1 ms, are 4.4 ms.
+
+Two measured floors lie higher. In random rows of 192 bytes the median machine read 18 GB/s, which gives 13 ms. And `bench_bare_exchange`, with frames of this size and no computing at all,
+took 25 ms in the median, 55 in the mean and 221 at the 99th percentile. So on these machines no design that exchanges in every interval is likely to come within four times of the limit.
+
+## The first table
+
+Times with three figures are those of half, 90% and the last of the machines.
+
+| | Default options | Without checkpoints |
+| --- | --- | --- |
+| Model time, and its wall time | 966 ms in 134 s | 450 ms in 35.6 s |
+| Real-time factor; core-ns an event | 139; 99 | 79; 58 |
+| Times the limit | 35 | 20 |
+| An interval: the median, the slowest 1%, the slowest | 105 ms, 371 ms, 35 s | 115 ms, 240 ms, 282 ms |
+| Building, s | 18.6, 24.3, 28.3 | 11.9, 15.3, 21.3 |
+| Computing, s | 23.6, 38.4, 41.1 | 10.1, 13.4, 25.1 |
+| Packing and sending spikes, s | 0.8, 1.4, 1.6 | 0.24, 0.33, 0.59 |
+| Waiting for other machines' spikes, s | 47.1, 52.1, 53.7 | 24.9, 26.6, 27.8 |
+| **Held up by saving, s** | **61.6, 62.5, 63.0** | 0 |
+| The last save, s | 7.6, 7.7, 7.8 | 0.2 |
+| Ms into an interval at which a machine begins to send; the mean, with stalls | 114, 137, 179 | **26, 54, 103** |
+| Ms at which it has all spikes | 188, 194, 242 | 117, 124, 141 |
+| Until 90% have begun to send | Not apart from the stalls | 69% computing, 31% waiting for spikes |
+| The median machine's cores over the whole command | 20% in programs, 10% in the kernel, 68% idle, under 0.1% waiting for a disk | 30%, 5%, 62%, 0% |
+| Stolen by the host, % | 1.9, 9.9, 18 | 2.1, 11, 38 |
+| Written and sent by the median machine | 4.9 GB, 2.5 GB | 2 MB, 46 MB |
+
+A third run with `--shares equal` and default saving took 116 core-ns, of which 59% was held up by saving. The default shares had stayed equal too.
+The runs ended at different steps, so their digests could not be compared.
+
+## Why the last ones were last
+
+Not for more work: all had the median's deliveries, to within 1.1%.
+
+**In a save, a slow path between two machines.** A machine sends all its copies to the opposite one. In the third run, most sent 60 to 75 MB/s, but 30 and 62, and 21 and 53, sent 14 MB/s, in lockstep,
+and twice that once others had finished. So a few pairs share a bottleneck. The simulation may have only 30 s unsaved, so all 512 cores stood still for 20 to 40 s in each save, while those pairs finished.
+The disks were never the limit. In the first run, 30 and 53 were also the last to send in 45% of the traced intervals, although they computed faster than the median.
+
+**In an interval, a robbed machine.** Without checkpoints, five machines were last in 90% of the intervals. Their hosts took 21 to 38% of their time, and a delivery took them 1.9 to 2.5 times as long.
+In the first run, a few minutes earlier, the same five had lost 1 to 7%. After the last had begun to send, the median machine had all spikes within 14 ms.
+
+## What follows
+
+| Part of an interval of 208 ms | Ms | What would shorten it |
+| --- | ---: | --- |
+| Held up by saving | 96 | Send less and more rarely, scatter each machine's copies over several paths, and let no slice hold up a checkpoint. |
+| Waiting for the last machine and the relays | 68 | Move shards off a robbed machine within seconds, and keep copies from delaying spikes. |
+| Computing on the mean machine | 41 | The kernel, which is at 7 times the limit. It is the smallest of the three here. |

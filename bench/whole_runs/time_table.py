@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints where a run's time went: when half, 90% and all processes ended each phase, and why the last were last.
+"""Prints where a run's time went: when half, 90% and all processes ended each phase, and why some were last.
 
 Give it the first machine's folder of a run that had `--trace N`. The notes of watch_machine.py, one file for
 each process in the order of the ranks, add what the machines themselves did.
@@ -12,6 +12,7 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -78,17 +79,18 @@ def print_whole(report: dict[str, Any]) -> None:
     print(
         f"{report['neurons']:,} neurons on {cores} cores simulated for {report['simulate_s']:.3g} s: "
         f"a real-time factor of {report['real_time_factor']:.3g}, and {core_ns:.3g} core-ns an event. "
-        f"An interval took {interval['p50']:.3g} ms in the median, and {interval['p99']:.3g} at the 99th percentile.\n"
+        f"An interval took {interval['p50']:.3g} ms in the median, "
+        f"and {interval['p99']:.3g} at the 99th percentile.\n"
     )
     rows = [[title, *marks(report["by_rank"][key])] for key, title in PHASES.items()]
     print_table(["Seconds of each process", "Half", "90%", "Last"], rows)
 
 
 def print_intervals(timelines: list[Timeline]) -> Counter[int]:
-    """Returns how often each rank was the last to send. An interval begins when half have all earlier frames."""
+    """Returns how often each rank was last to send. An interval begins when half have the earlier spikes."""
     steps = sorted(set.intersection(*(set(timeline.ready) for timeline in timelines)))
     ready, served, last, spans = [], [], Counter[int](), []
-    for before, step in zip(steps, steps[1:]):
+    for before, step in pairwise(steps):
         origin = quantile((timeline.served[before] for timeline in timelines), 0.5)
         times = [timeline.ready[step] - origin for timeline in timelines]
         ready.append(marks(times))
@@ -96,7 +98,7 @@ def print_intervals(timelines: list[Timeline]) -> Counter[int]:
         last[times.index(max(times))] += 1
         spans.append((origin, origin + ready[-1][1]))
     rows = [
-        [title, *map(statistics.fmean, zip(*values))]
+        [title, *map(statistics.fmean, zip(*values, strict=True))]
         for title, values in [("Has computed, and begins to send", ready), ("Has all spikes", served)]
     ]
     print_table([f"Ms into an interval, mean of {len(spans)}", "Half", "90%", "Last"], rows)
@@ -130,7 +132,7 @@ def use_of(notes: dict[str, Any]) -> dict[str, float]:
 
 def print_last(by_rank: dict[str, list[float]], last: Counter[int], machines: list[dict[str, Any]]) -> None:
     work = by_rank["deliveries"]
-    cost = [seconds / max(count, 1) for seconds, count in zip(by_rank["compute_s"], work)]
+    cost = [seconds / max(count, 1) for seconds, count in zip(by_rank["compute_s"], work, strict=True)]
     titles = ["Rank", "Last in, %", "Deliveries over the median", "Time for one over the median"]
     rows = []
     for rank, count in last.most_common(8):

@@ -10,6 +10,7 @@ import re
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 CORE_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
@@ -21,7 +22,7 @@ def sample(interface: str) -> dict[str, float]:
     disks = [(disk / "stat").read_text().split() for disk in Path("/sys/block").iterdir() if is_real(disk)]
     return {
         "time": time.monotonic(),
-        **{state: int(count) for state, count in zip(CORE_STATES, ticks)},
+        **{state: int(count) for state, count in zip(CORE_STATES, ticks, strict=False)},
         "written": sum(int(disk[6]) for disk in disks) * SECTOR_BYTES,
         "sent": int(Path("/sys/class/net", interface, "statistics/tx_bytes").read_text()),
     }
@@ -41,10 +42,8 @@ def main() -> None:
     samples = [sample(options.interface)]
     with subprocess.Popen(options.command) as process:
         while process.returncode is None:
-            try:
+            with suppress(subprocess.TimeoutExpired):
                 process.wait(1)
-            except subprocess.TimeoutExpired:
-                pass
             samples.append(sample(options.interface))
     name = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
     options.notes.write_text(json.dumps({"processor": name[1] if name else "", "samples": samples}))
