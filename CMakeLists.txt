@@ -30,7 +30,8 @@ find_path(XXHASH_INCLUDE_DIR xxhash.h HINTS ${xxhash_INCLUDE_DIRS} REQUIRED)
 spikemux_add_folders(src base transport exchange checkpoint)
 if(SPIKEMUX_SIMULATOR)
   find_package(hwy REQUIRED)
-  spikemux_add_folders(src/simulator numerics space neurons stimuli model wiring dynamics changes replay reference engine output)
+  spikemux_add_folders(src/simulator numerics space neurons equations nestml stimuli model wiring dynamics changes replay
+                       reference engine output)
   spikemux_add_folders(src launch cli)
 endif()
 

@@ -8,7 +8,7 @@ so each large one now has a subfolder for each idea. Below, a subfolder includes
 | `src/launch` | `crew` joins the machines of a script. `start` finds the other machines, and starts and watches this one's processes. `rehearsal` plays one rank of a large run. `rank` is one process's run, and the balancing of shares. `serving` links it to a script. `witness` opens a folder or etcd as a run's witness. `status` has the status, progress and report. `folder` has a run's own files. `conversion` converts the folders of earlier releases. `agreement` decides which machines take part. `system` has cores, files and signals. |
 | `src/launch/start` | `launcher` forks and watches a machine's ranks; `task.cpp` stands in for it under mpirun or srun. `session` leads from a command's request to the job of its ranks. `members` says who takes part, and how they find each other. |
 | `src/launch/folder` | `checks` judges which run a folder holds, and whether its result can be trusted. `guards` keeps other commands, links and exports from harming it. `files` reads and writes its manifest, options and copy of the model. |
-| `src/simulator` | `output`, the `engine`, the `reference`, `replay`, `changes`, `dynamics`, `wiring`, `model`, `synapses`, `stimuli`, `neurons`, `space` and `numerics` |
+| `src/simulator` | `output`, the `engine`, the `reference`, `replay`, `changes`, `dynamics`, `wiring`, `model`, `synapses`, `stimuli`, `nestml`, `equations`, `neurons`, `space` and `numerics` |
 | `src/simulator/engine` | `plan` predicts memory and traffic. `state` saves and loads. `delivery` passes spikes through rows, and `drawn` through synapses that are not stored. `neurons` updates. `input` holds the pending input. `rows` builds and stores the synapses. `layout` chooses how all that is arranged. |
 | `src/simulator/dynamics` | `learning` has the synapses with state. `groups` takes neurons through their steps. `drive` computes the stimuli's input, and `input` the exact sums of the network's. `vectors` has what the vector code shares. The files beside them turn parameters into coefficients. |
 | `src/simulator/model` | `branches` compares a model with its origin's. `document` reads a whole model file, and `sections` its sections. `edges` reads edge files, and `values` single values. The files beside them describe a model that has been read. |

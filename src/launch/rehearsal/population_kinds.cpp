@@ -56,7 +56,7 @@ std::vector<bool> find_inhibitory(const sim::Model& model) {
 std::vector<Digest> firing_classes(const sim::Model& model) {
   std::vector<Digest> classes;
   for (const sim::Population& population : model.populations) {
-    Digest& sum = classes.emplace_back(mix(population.model->number));
+    Digest& sum = classes.emplace_back(mix(population.model->number ^ population.model->content));
     for (const auto& [key, value] : population.parameters) sum += mix(key ^ sim::value_digest(value));
     for (const auto& [key, values] : population.port_parameters) {
       for (const sim::NeuronValue& value : values) sum = mix(sum + (key ^ sim::value_digest(value)));

@@ -1,4 +1,4 @@
-spikemux_add_library(dynamics PUBLIC spikemux::base spikemux::numerics spikemux::model PRIVATE spikemux::wiring)
+spikemux_add_library(dynamics PUBLIC spikemux::base spikemux::numerics spikemux::model spikemux::equations PRIVATE spikemux::wiring)
 
 # With these checks on every temporary of the unrolled vector kernels, GCC takes over ten minutes for one file.
 # The address sanitizer still checks their bounds.

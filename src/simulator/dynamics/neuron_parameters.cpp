@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "simulator/dynamics/fine_thresholds.hpp"
+#include "simulator/equations/neuron_equations.hpp"
 #include "simulator/model/sections/vain_streams.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/durations.hpp"
@@ -134,6 +135,13 @@ std::vector<double> checked_parameters(const Model& model, const Population& pop
                fmt::format("{} its {} of {:.6g}", condition.relation(), upper.name, highs[i]));
     }
   }
+  for (std::size_t i = 0; population.model->equations != nullptr && i < neurons.size(); ++i) {
+    const std::span own = std::span(all).subspan(i * settings.size(), settings.size());
+    if (const auto broken = population.model->equations->broken_condition(own)) {
+      throw InputError(fmt::format("{}: neuron {} of population '{}' breaks {}", population.origin,
+                                   population.id_of(neurons[i]), population.name, *broken));
+    }
+  }
   return all;
 }
 
@@ -145,11 +153,16 @@ ValueRange range_of(const NeuronValue& value) {
 }
 
 bool surely_valid(const Population& population) {
+  const NeuronEquations* equations = population.model->equations;
+  std::vector<double> lows;
   for (const auto& [parameter, value] : settings_of(population)) {
     const ValueRange range = range_of(*value);
+    if (equations != nullptr && equations->check.reads[lows.size()] && range.low != range.high) return false;
+    lows.push_back(range.low);
     if (!broken_condition(parameter, range.low).empty()) return false;
     if (!broken_condition(parameter, range.high).empty()) return false;
   }
+  if (equations != nullptr) return !equations->broken_condition(lows);
   return std::ranges::all_of(population.model->conditions, [&](const Below& each) {
     return each.holds(range_of(population.parameters.at(each.lower.key)).high,
                       range_of(population.parameters.at(each.upper.key)).low);
@@ -177,6 +190,10 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
                                         std::span<const SourceId> neurons) {
   std::vector<NeuronSetup> setups(neurons.size(), {std::vector<double>(population.shape().coefficients()),
                                                    std::vector<double>(population.shape().variables())});
+  if (const NeuronEquations* equations = population.model->equations) {
+    equations->set_up(checked_parameters(model, population, neurons), setups);
+    return setups;
+  }
   const Inexactness inexactness = {model.quirks.has(Quirk::nest_alpha_charge),
                                    model.quirks.has(Quirk::loose_series),
                                    model.quirks.has(Quirk::lowered_reset)};

@@ -54,7 +54,8 @@ struct Population {
   NeuronRange neurons;
   std::uint32_t skipped_ids = 0;  ///< The ids below its first that no neuron has, such as NEST's devices'.
   const NeuronModel* model = nullptr;
-  std::uint32_t recorded = 0;  ///< The first so many neurons.
+  std::shared_ptr<const NeuronModel> defined_model;  ///< Owns `model`, if that is not built in.
+  std::uint32_t recorded = 0;                        ///< The first so many neurons.
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
   Port ports = 1;

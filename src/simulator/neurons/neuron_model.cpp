@@ -155,6 +155,7 @@ constexpr auto models = [] {
   for (std::size_t number = 0; number < list.size(); ++number) list[number].number = number;
   return list;
 }();
+static_assert(models.size() <= defined_model_number);
 
 }  // namespace
 

@@ -76,8 +76,13 @@ struct PortModel {
   std::size_t coefficients = 0;
 };
 
+struct NeuronEquations;
+
+/// The NeuronModel::number of every model that a user has defined by equations.
+inline constexpr std::uint8_t defined_model_number = 63;
+
 struct NeuronModel {
-  bool has_ports() const { return !each_port.parameters.empty(); }
+  bool has_ports() const { return !each_port.parameters.empty() || !port_names.empty(); }
 
   std::string_view name;
   std::uint8_t number;  ///< Its position in the list. Digests and checkpoints hold it.
@@ -96,6 +101,11 @@ struct NeuronModel {
   /// second's, and so on. The setups come zeroed and in their full size.
   void (*set_up)(double step_ms, Inexactness inexactness, std::span<const double> values,
                  std::span<NeuronSetup> neurons);
+
+  // Only for a model that a user has defined, which has these in place of `set_up`.
+  const NeuronEquations* equations = nullptr;
+  std::uint64_t content = 0;                          ///< The digest that identifies it.
+  std::span<const std::string_view> port_names = {};  ///< Empty if it numbers no ports.
 };
 
 /// A model with its number of ports, which together give the size of a neuron.
@@ -116,7 +126,10 @@ struct NeuronShape {
     return sum;
   }
 
-  bool operator==(const NeuronShape&) const = default;
+  bool operator==(const NeuronShape& other) const {
+    return model->number == other.model->number && model->content == other.model->content &&
+           ports == other.ports;
+  }
 
   const NeuronModel* model = nullptr;
   Port ports = 1;

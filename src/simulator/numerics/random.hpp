@@ -24,7 +24,8 @@ enum class Purpose : std::uint32_t {
   own_value,               ///< The stream of a distribution's own Draws, whatever the value is for.
   connection_probability,  ///< The projection's stream, as for the next.
   connection_trial,
-  position,  ///< The axis.
+  position,              ///< The axis.
+  neuron_equation = 40,  ///< The draw's number among those of a step.
 };
 
 /// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).

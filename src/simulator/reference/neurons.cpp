@@ -6,6 +6,7 @@
 
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/equations/neuron_equations.hpp"
 #include "simulator/neurons/list-inl.hpp"
 
 namespace spikemux::sim::reference {
@@ -32,6 +33,11 @@ struct VariableLanes : equations::Variables<Part, OneLane> {
   }
 };
 
+void stop_decays(std::span<double> state, Step step) {
+  for (std::size_t i = 0; step % decay_stop_steps == 0 && i < state.size(); ++i)
+    state[i] = hn::GetLane(equations::stop_decay(d, i, hn::Set(d, state[i])));
+}
+
 /// Returns how often the neuron fires. `input` is by port.
 template <class Equations>
 std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const StimulusInput> input) {
@@ -39,8 +45,7 @@ std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const Stimulus
     return static_cast<std::size_t>(input[0].excitatory);
   } else {
     const std::span<double> state = neuron.state;
-    for (std::size_t i = 0; step % decay_stop_steps == 0 && i < state.size(); ++i)
-      state[i] = hn::GetLane(equations::stop_decay(d, i, hn::Set(d, state[i])));
+    stop_decays(state, step);
     VariableLanes<Equations> x(state, 0);
     const CoefficientLanes c{neuron.coefficients.data()};
     const auto now = hn::Set(d, step), current = hn::Set(d, input[0].current);
@@ -75,6 +80,24 @@ std::size_t advance_one(NeuronSetup& neuron, Step step, std::span<const Stimulus
 constexpr auto advance_by_model =
     equations::for_each_neuron_model([](auto model) { return advance_one<decltype(model)>; });
 
+/// The same for a model that a user has defined. `slots` is only room.
+std::size_t advance_defined(const NeuronEquations& model, NeuronSetup& neuron, SourceId number, Step step,
+                            std::span<const StimulusInput> input, std::vector<double>& slots) {
+  const std::span own = std::span(neuron.state).subspan(variable::common);
+  stop_decays(neuron.state, step);
+  slots.assign(own.begin(), own.end());
+  slots.insert(slots.end(), neuron.coefficients.begin() + coefficient::common, neuron.coefficients.end());
+  slots.insert(slots.end(), {static_cast<double>(step), static_cast<double>(number), 1, input[0].current});
+  for (const StimulusInput& port : input) slots.insert(slots.end(), {port.excitatory, port.inhibitory});
+  slots.resize(model.step.slots);
+  run_lane(model.step, slots);
+  for (std::size_t i = 0; i < own.size(); ++i) {
+    own[i] = slots[model.step.outputs[i]];
+    if (std::isnan(own[i])) neuron.state[variable::potential] = own[i];
+  }
+  return static_cast<std::size_t>(slots[model.step.outputs.back()]);
+}
+
 }  // namespace
 
 Neurons::Neurons(const Model& model, const Subset& subset)
@@ -84,7 +107,7 @@ Neurons::Neurons(const Model& model, const Subset& subset)
     const std::vector<SourceId> neurons = subset.within(population.neurons);
     if (neurons.empty()) continue;
     for (const NeuronSetup& setup : set_up_neurons(model, population, neurons)) {
-      neurons_.push_back({setup, population.shape()});
+      neurons_.push_back({setup, population.shape(), subset[neurons_.size()]});
     }
   }
 }
@@ -124,8 +147,11 @@ Spike Neurons::advance(Step step, std::span<const Input> network, double limit, 
                                                     : sums.excitatory < limit && sums.inhibitory > -limit;
       if (!within_limit) return {step, id};
     }
+    const std::span<const StimulusInput> input(ports_.data(), neuron.shape.ports);
     const std::size_t spikes =
-        advance_by_model[model.number](neuron, step, {ports_.data(), neuron.shape.ports});
+        model.equations != nullptr
+            ? advance_defined(*model.equations, neuron, neuron.number, step, input, slots_)
+            : advance_by_model[model.number](neuron, step, input);
     if (model.may_fail && std::isnan(neuron.state[variable::potential])) return {step, id};
     fired.insert(fired.end(), spikes, {step, id});
   }

@@ -27,12 +27,14 @@ class Neurons {
  private:
   struct Neuron : NeuronSetup {
     NeuronShape shape;
+    SourceId number;  ///< In the model.
   };
 
   std::vector<Neuron> neurons_;
   Step step_ = 0;
   mutable Stimuli stimuli_;           ///< A reading may take them to the next step.
   std::vector<StimulusInput> ports_;  ///< Of the neuron that is making its step.
+  std::vector<double> slots_;         ///< The same.
 };
 
 }  // namespace spikemux::sim::reference

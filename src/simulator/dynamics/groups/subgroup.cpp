@@ -1,29 +1,22 @@
 #include "simulator/dynamics/groups/subgroup.hpp"
 
+#include "simulator/dynamics/groups/defined_subgroup.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/groups/subgroup.cpp"
-#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/vectors/lanes-inl.hpp"
+#include "simulator/dynamics/groups/subgroup_input-inl.hpp"
 #include "simulator/neurons/list-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
-using D = hn::CappedTag<double, max_doubles>;
-using V = hn::Vec<D>;
-using Mask = hn::Mask<D>;
-constexpr D d;
-constexpr std::size_t lanes = hn::MaxLanes(d);
 /// So many vectors go through the steps side by side, since each step waits for the one before. With AVX2
 /// they share one block's addresses.
 constexpr std::size_t together = lanes < 4 && HWY_ARCH_X86 ? 1 : 2;
-/// How far ahead each row of input is fetched.
-constexpr std::size_t prefetch_bytes = 256;
 
 /// Finds a coefficient by Subgroup::offset_of(), without a branch on whether it varies.
 using View = SubgroupValues::View;
@@ -82,78 +75,6 @@ struct VectorCoefficients {
 HWY_INLINE void prefetch_after(const double* numbers, std::size_t count) {
 #pragma GCC unroll 1
   for (std::size_t i = 0; i < count; i += max_doubles) prefetch(numbers + Subgroup::prefetched_numbers + i);
-}
-
-HWY_INLINE V load_cells(const double* cells) { return hn::LoadU(d, cells); }
-/// Into the low bits of each lane.
-HWY_INLINE V load_cells(const std::uint32_t* cells) {
-  return hn::BitCast(
-      d, hn::PromoteTo(hn::RebindToUnsigned<D>(), hn::LoadU(hn::Rebind<std::uint32_t, D>(), cells)));
-}
-
-/// Reads and zeroes the first `used` cells of a vector. The others belong to the next subgroup.
-template <class T>
-HWY_INLINE V take_cells(T* cells, std::size_t used, bool prefetches) {
-  const hn::Rebind<T, D> cell_d;
-  if (prefetches) hwy::Prefetch(cells + prefetch_bytes / sizeof(T));
-  const V values = load_cells(cells);
-  if (used == lanes) {
-    hn::StoreU(hn::Zero(cell_d), cell_d, cells);
-    return values;
-  }
-  hn::BlendedStore(hn::Zero(cell_d), hn::FirstN(cell_d, used), cell_d, cells);
-  return hn::IfThenElseZero(hn::FirstN(d, used), values);
-}
-
-/// What a kernel is compiled for. The first two are the usual cases: a drive with nothing but counts, and one
-/// kind of cells from the network.
-enum class Input { counts_and_doubles, counts_and_units, any };
-
-template <Input kind>
-HWY_INLINE bool has_units(const InputRows& rows) {
-  return kind == Input::any ? rows.excitatory_units != nullptr : kind == Input::counts_and_units;
-}
-
-template <Input kind>
-HWY_INLINE void take_input(const InputRows& rows, std::ptrdiff_t cell, std::size_t used, bool prefetches,
-                           V& excitatory, V& inhibitory) {
-  if (!has_units<kind>(rows)) {
-    excitatory = take_cells(rows.excitatory + cell, used, prefetches);
-    inhibitory = take_cells(rows.inhibitory + cell, used, prefetches);
-    return;
-  }
-  // The last digit of this number is one unit, so a count in its low bits adds that many.
-  const V base = hn::Set(d, rows.unit * 0x1p52);
-  excitatory = hn::Or(base, take_cells(rows.excitatory_units + cell, used, prefetches)) - base;
-  inhibitory = base - hn::Or(base, take_cells(rows.inhibitory_units + cell, used, prefetches));
-}
-
-/// Adds the stimuli's spikes of the drive's row `row`. Unless `any_drive`, it has nothing but counts.
-template <bool any_drive>
-HWY_INLINE void add_drive(const Drive::Rows& drive, std::size_t row, std::size_t first, V& excitatory,
-                          V& inhibitory) {
-  if (!any_drive || drive.counts != nullptr) {
-    const hn::Rebind<std::uint8_t, D> bytes;
-    const hn::Rebind<std::int32_t, D> ints;
-    const auto counts = hn::PromoteTo(ints, hn::LoadU(bytes, drive.counts + row * drive.stride + first));
-    excitatory = excitatory + hn::PromoteTo(d, counts) * hn::Load(d, drive.weights.at(first));
-  }
-  if (any_drive && drive.excitatory != nullptr)
-    excitatory = excitatory + hn::Load(d, drive.excitatory + row * drive.stride + first);
-  if (any_drive && drive.inhibitory != nullptr)
-    inhibitory = inhibitory + hn::Load(d, drive.inhibitory + row * drive.stride + first);
-}
-
-HWY_INLINE Mask are_exact(V excitatory, V inhibitory, V limit) {
-  return hn::And(hn::Lt(excitatory, limit), hn::Lt(hn::Neg(inhibitory), limit));
-}
-
-/// Bit i stands for the subgroup's neuron first + i.
-HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double step,
-                                const SubgroupOutput& output) {
-  if (bits == 0) return;
-  const Spike where = {static_cast<Step>(step), output.neurons[first + std::countr_zero(bits)]};
-  if (output.overflow.step == 0 || where < output.overflow) output.overflow = where;
 }
 
 /// The vectors and steps in which neurons fired or overflowed. The loop over steps only lists them, since a
@@ -297,14 +218,6 @@ HWY_INLINE void advance_vectors(const C& coefficients, const Subgroup& subgroup,
 #pragma GCC unroll 16
     for (std::size_t index = variable::potential; index < Model::variables; ++index)
       hn::Store(x[vector][index], d, state_of(vector, index));
-  }
-}
-
-HWY_NOINLINE void stop_decays(Subgroup& subgroup) {
-  for (std::size_t first = 0; first < subgroup.size; first += lanes) {
-    for (std::size_t index = variable::potential; index < subgroup.variables; ++index) {
-      hn::Store(stop_decay(d, index, hn::Load(d, &subgroup.at(first, index))), d, &subgroup.at(first, index));
-    }
   }
 }
 
@@ -543,6 +456,7 @@ double Subgroup::coefficient_of(std::size_t neuron, std::size_t index) const {
 }
 
 SubgroupKernel kernel_for(const Subgroup& subgroup, const Drive::Rows& drive) {
+  if (subgroup.shape.model->equations != nullptr) return advance_defined_neurons;
   return HWY_DYNAMIC_DISPATCH(choose_kernel)(subgroup, drive);
 }
 

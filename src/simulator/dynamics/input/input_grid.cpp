@@ -205,6 +205,13 @@ std::string overflow_message(const Model& model, Spike where) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
   }
+  if (population.model->equations != nullptr) {
+    return fmt::format(
+        "{} cannot be simulated further: a variable of {} is no longer a number or changes too fast, or its "
+        "input "
+        "is more than can be summed exactly (up to {:.3g}); check its equations, parameters and weights",
+        place, population.model->name, InputGrid(model).limit());
+  }
   if (population.model->may_fail) {
     return fmt::format(
         "{} cannot be simulated further: its potential runs away or changes too fast, or its input is more "

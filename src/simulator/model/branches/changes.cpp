@@ -53,7 +53,8 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
           *before[*pair.before], *now[*pair.now],
           [&](const std::string& key, const toml::node* old_value, const toml::node* value) {
             // Parameters are compared in the models, and the wiring can differ only in its spelling.
-            if (key.starts_with("params.") || (kind == "projection" && key != "gain" && key != "rescale"))
+            if (key.starts_with("params.") || key.starts_with("model.") ||
+                (kind == "projection" && key != "gain" && key != "rescale"))
               return;
             const toml::table& own = *now[*pair.now];
             const auto drawn = own["draws"]["stream"].value<std::int64_t>();

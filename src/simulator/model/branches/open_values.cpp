@@ -138,6 +138,8 @@ class OpenValues {
   void add_section(const Place& place, const Versions& section) {
     if (assigned_.contains(place.by_position)) return;
     for (const std::string_view key : keys_of(section)) {
+      // No branch may change a NESTML text, and the origin's file only names it.
+      if (key == "model" && toml::node_view(section[key].ran).is_table()) continue;
       if (std::ranges::count(unasked_keys, key) == 0) add_value(place, key, section[key]);
     }
   }

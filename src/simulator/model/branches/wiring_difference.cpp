@@ -59,6 +59,7 @@ void compare(const Population& before, const Population& now, bool draws_by_name
   differences.compare("the size", before.neurons.size, now.neurons.size);
   differences.compare("the first_id", before.first_id(), now.first_id());
   differences.compare("the model", before.model->name, now.model->name);
+  differences.require_same("NESTML text", before.model->content == now.model->content);
   differences.compare("a number of ports of", before.ports, now.ports);
   if (draws_by_name)
     differences.require_same("name or stream, by which it draws", before.stream == now.stream);

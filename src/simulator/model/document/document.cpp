@@ -7,6 +7,7 @@
 
 #include "base/reading.hpp"
 #include "simulator/model/branches/whole_model.hpp"
+#include "simulator/model/document/nestml_files.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "spikemux/disk.hpp"
 
@@ -32,11 +33,13 @@ toml::table parse_document(std::string_view text, const Path& file, const ModelO
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));
   }
+  include_nestml_files(document, file.parent_path());  // again below, for those that --set names
   if (overrides.inheritance) {
     make_branch_model(file, overrides, document);
   } else {
     apply_overrides(overrides, document);
   }
+  include_nestml_files(document, file.parent_path());
   return document;
 }
 

@@ -98,6 +98,7 @@ class Digester {
   }
   void add(const Population& p) {
     (*this)(p.neurons, p.model->number, p.recorded);
+    if (p.model->equations != nullptr) add(p.model->content);
     for (const auto& [key, value] : p.parameters) {
       if (!is_later_default(*p.model, key, value)) (*this)(key, value);
     }

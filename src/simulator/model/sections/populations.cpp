@@ -6,7 +6,9 @@
 #include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/positions.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/nestml_source.hpp"
 #include "simulator/model/values/values.hpp"
+#include "simulator/nestml/neuron.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
@@ -133,6 +135,18 @@ void read_short_lists(const Table& params, Population& population, const Model& 
   }
 }
 
+/// Populations with the same NESTML text share a model.
+using DefinedModels = std::map<nestml::Source, std::shared_ptr<const NeuronModel>>;
+
+void read_defined_model(const Field& field, const ModelDraft& draft, DefinedModels& defined,
+                        Population& population) {
+  const auto [entry, is_new] = defined.try_emplace(read_nestml_source(field, draft.folder));
+  if (is_new) entry->second = nestml::define_neuron(entry->first, draft.model.step_ms, draft.model.seed);
+  population.defined_model = entry->second;
+  population.model = entry->second.get();
+  population.ports = std::max<Port>(1, population.model->port_names.size());
+}
+
 const NeuronModel* read_neuron_model(const Field& field) {
   std::vector<Named<const NeuronModel*>> models;
   for (const NeuronModel& model : neuron_models()) models.emplace_back(model.name, &model);
@@ -149,7 +163,7 @@ void read_parameters(const Table& table, Population& population, const Model& mo
     names.push_back(parameter.name);
   if (!table.find("params")) return read_port_parameters({}, population, model);
   const Table params = table.get("params").table();
-  params.allow_only(names, "parameter of " + table.get("model").text());
+  params.allow_only(names, fmt::format("parameter of {}", population.model->name));
   for (const NeuronParameter& parameter : population.model->parameters) {
     if (const auto field = params.find(parameter.name); field && parameter.list_length == 0) {
       population.parameters[parameter.key] = read_value(*field, parameter, population, model);
@@ -206,6 +220,7 @@ double read_parameter(const Field& field, const NeuronParameter& parameter, doub
 void read_populations(const Table& document, ModelDraft& draft) {
   const std::vector<Table> tables = document.tables("population");
   StreamNumbers streams(draft.model, tables.size());
+  DefinedModels defined;
   for (const Table& table : tables) {
     table.allow_only({"name", "size", "first_id", "model", "record", "params", "stream",
                       "tau_minus_at_spikes", "positions"});
@@ -217,7 +232,11 @@ void read_populations(const Table& document, ModelDraft& draft) {
     name_draws(table, draft.model, population);
     population.neurons = read_range(table.get("size"), draft.model.neurons());
     population.skipped_ids = read_skipped_ids(table, population.neurons, draft.model);
-    population.model = read_neuron_model(table.get("model"));
+    if (const Field model = table.get("model"); names_nestml(model.node())) {
+      read_defined_model(model, draft, defined, population);
+    } else {
+      population.model = read_neuron_model(model);
+    }
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
     if (const auto positions = table.find("positions"))
       population.layer = read_positions(positions->table(), population, draft.model);

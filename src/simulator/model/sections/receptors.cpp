@@ -1,6 +1,7 @@
 #include "simulator/model/sections/receptors.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace spikemux::sim {
 
@@ -12,10 +13,14 @@ Receptor read_receptor(const Table& section) {
 void check_receptor(const Table& section, Receptor receptor, const Population& target) {
   const bool has_ports = target.model->has_ports();
   if (has_ports ? receptor >= 1 && receptor <= target.ports : receptor == 0) return;
-  const std::string demand = has_ports
-                                 ? fmt::format("needs a receptor_type from 1 to {}, the length of its {}",
-                                               target.ports, target.model->each_port.parameters.front().name)
-                                 : std::string("has no ports, and so takes only the receptor_type 0");
+  const NeuronModel& model = *target.model;
+  std::string demand = "has no ports, and so takes only the receptor_type 0";
+  if (has_ports) {
+    demand = fmt::format("needs a receptor_type from 1 to {}, {}", target.ports,
+                         model.port_names.empty()
+                             ? fmt::format("the length of its {}", model.each_port.parameters.front().name)
+                             : fmt::format("for its ports {}", fmt::join(model.port_names, ", ")));
+  }
   section.find("receptor_type")
       .value_or(section)
       .refuse(fmt::format("the target {}, of {}, {}", in_quotes(target.name), target.model->name, demand));

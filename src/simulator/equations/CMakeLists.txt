@@ -1,0 +1,1 @@
+spikemux_add_library(equations PUBLIC spikemux::base spikemux::numerics)

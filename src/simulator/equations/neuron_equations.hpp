@@ -1,0 +1,43 @@
+// A neuron model that a user has defined, as the programs that set it up and that make its step.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "simulator/equations/program.hpp"
+#include "simulator/neurons/neuron_model.hpp"
+
+namespace spikemux::sim {
+
+/// Its own variables and coefficients follow the common ones. Those stay 0, except that the potential becomes
+/// NaN when any variable does.
+struct NeuronEquations {
+  /// The inputs of `step` are its variables, its coefficients, and then these.
+  enum Input : std::size_t {
+    step_number,
+    neuron_number,
+    is_neuron,  ///< 0 in a lane that only fills a vector.
+    current,
+    first_port  ///< Each has its sum of positive weights, and then that of negative ones.
+  };
+
+  std::size_t slot_of(std::size_t input) const { return variables + coefficients + input; }
+
+  /// As NeuronModel::set_up.
+  void set_up(std::span<const double> values, std::span<NeuronSetup> neurons) const;
+  /// The first of `conditions` that one neuron's parameters break.
+  std::optional<std::string> broken_condition(std::span<const double> values) const;
+
+  std::size_t variables = 0;
+  std::size_t coefficients = 0;
+  std::size_t linear_variables = 0;
+  double step_ms = 0;
+  std::vector<std::string> conditions;  ///< Where each stands.
+  equations::Program check;             ///< From the parameters to whether each holds.
+  equations::Program matrix;            ///< From the parameters to the linear variables' matrix.
+  /// From the parameters and that matrix's propagators() to the variables and the coefficients.
+  equations::Program start;
+  equations::Program step;  ///< To the variables, and the number of spikes.
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,338 @@
+#include "simulator/equations/program.hpp"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "simulator/numerics/math.hpp"
+#include "simulator/numerics/random.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/equations/program.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulator/numerics/math-inl.hpp"
+#include "simulator/numerics/random-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+namespace {
+
+using equations::Instruction;
+using equations::Op;
+using equations::Program;
+using equations::Slot;
+using equations::Solver;
+
+constexpr double not_a_number = std::numeric_limits<double>::quiet_NaN();
+
+// Fehlberg's pair of orders 4 and 5.
+constexpr double stage_times[Solver::stages] = {0, 1. / 4, 3. / 8, 12. / 13, 1, 1. / 2};
+constexpr double stage_weights[Solver::stages][Solver::stages] = {
+    {},
+    {1. / 4},
+    {3. / 32, 9. / 32},
+    {1932. / 2197, -7200. / 2197, 7296. / 2197},
+    {439. / 216, -8, 3680. / 513, -845. / 4104},
+    {-8. / 27, 2, -3544. / 2565, 1859. / 4104, -11. / 40}};
+constexpr double result_weights[] = {16. / 135, 0, 6656. / 12825, 28561. / 56430, -9. / 50, 2. / 55};
+constexpr double error_weights[] = {1. / 360, 0, -128. / 4275, -2197. / 75240, 1. / 50, 2. / 55};
+
+double poisson_quantile(double mean, double share) {
+  if (!(mean >= 0 && mean <= equations::largest_poisson_mean)) return not_a_number;
+  double count = 0;
+  for (double term = math::exp(-mean); share > term && term > 0; term *= mean / ++count) share -= term;
+  return count;
+}
+
+/// Runs code on the first `size` lanes of slots that are `stride` apart.
+template <class D, std::size_t stride>
+class Machine {
+ public:
+  Machine(const Program& program, double* slots, std::size_t size)
+      : program_(program), slots_(slots), size_(size) {}
+
+  HWY_NOINLINE void run(std::span<const Instruction> code) const {
+    // With the size known, the loops are unrolled.
+    size_ == stride ? run_sized<stride>(code) : run_sized<0>(code);
+  }
+
+ private:
+  using V = hn::Vec<D>;
+  static constexpr D d{};
+  static constexpr std::size_t lanes = hn::MaxLanes(d);
+
+  static HWY_INLINE V set(double value) { return hn::Set(d, value); }
+  static HWY_INLINE V truth(hn::Mask<D> mask) { return hn::IfThenElseZero(mask, set(1)); }
+  // Processors differ in their own minima and maxima, for NaN and for zeros.
+  static HWY_INLINE V least(V a, V b) { return hn::IfThenElse(hn::Lt(b, a), b, a); }
+  static HWY_INLINE V most(V a, V b) { return hn::IfThenElse(hn::Lt(a, b), b, a); }
+  static HWY_INLINE V unless_nan(V argument, V value) {
+    return hn::IfThenElse(hn::IsNaN(argument), argument, value);
+  }
+
+  static HWY_INLINE V power(V x, V y) {
+    const V size = pow(d, hn::Abs(x), y);
+    const V half = y * set(0.5);
+    const V of_negative =
+        hn::IfThenElse(hn::Eq(hn::Floor(y), y),
+                       hn::IfThenElse(hn::Eq(hn::Floor(half), half), size, hn::Neg(size)), set(not_a_number));
+    const V value = hn::IfThenElse(hn::Lt(x, set(0)), of_negative, size);
+    const auto is_small =
+        hn::And(hn::Eq(hn::Floor(y), y), hn::Le(hn::Abs(y), set(equations::largest_multiplied_power)));
+    return hn::IfThenElse(
+        is_small, whole_power(x, y),
+        hn::IfThenElse(hn::Eq(y, set(0.5)), hn::Sqrt(x), unless_nan(x, unless_nan(y, value))));
+  }
+
+  /// With the bits of Graph::whole_power().
+  static HWY_INLINE V whole_power(V x, V y) {
+    V product = set(1), left = hn::Abs(y);
+    for (int bit = equations::largest_multiplied_power; bit > 0; bit /= 2) {
+      const auto has_bit = hn::Ge(left, set(bit));
+      product = product * product * hn::IfThenElse(has_bit, x, set(1));
+      left = left - hn::IfThenElseZero(has_bit, set(bit));
+    }
+    return hn::IfThenElse(hn::Lt(y, set(0)), set(1) / product, product);
+  }
+
+  /// For a whole number below 2^52.
+  static HWY_INLINE auto whole(V x) {
+    const hn::RebindToUnsigned<D> bits;
+    return hn::Xor(hn::BitCast(bits, x + set(0x1p52)), hn::BitCast(bits, set(0x1p52)));
+  }
+
+  double* column(std::size_t slot) const { return slots_ + slot * stride; }
+  HWY_INLINE V get(std::size_t slot, std::size_t lane) const { return hn::Load(d, column(slot) + lane); }
+  HWY_INLINE void put(std::size_t slot, std::size_t lane, V value) const {
+    hn::Store(value, d, column(slot) + lane);
+  }
+
+// The result of an instruction, in terms of its operands a, b and c.
+#define SPIKEMUX_FOR_LANES(result)                                                    \
+  for (std::size_t i = 0; i < size; i += lanes) {                                     \
+    [[maybe_unused]] const V a = hn::Load(d, first + i), b = hn::Load(d, second + i), \
+                             c = hn::Load(d, third + i);                              \
+    hn::Store(result, d, to + i);                                                     \
+  }                                                                                   \
+  break
+#define SPIKEMUX_UNROLLED(result) _Pragma("GCC unroll 8") SPIKEMUX_FOR_LANES(result)
+
+  template <std::size_t known_size>
+  HWY_INLINE void run_sized(std::span<const Instruction> code) const {
+    const std::size_t size = known_size > 0 ? known_size : size_;
+    double* const slots = slots_;
+    for (const Instruction& each : code) {
+      double* const to = slots + each.to * stride;
+      const double *first = slots + each.a * stride, *second = slots + each.b * stride,
+                   *third = slots + each.c * stride;
+      switch (each.op) {
+        case Op::copy:
+          SPIKEMUX_UNROLLED(a);
+        case Op::negate:
+          SPIKEMUX_UNROLLED(hn::Neg(a));
+        case Op::abs:
+          SPIKEMUX_UNROLLED(hn::Abs(a));
+        case Op::add:
+          SPIKEMUX_UNROLLED(a + b);
+        case Op::subtract:
+          SPIKEMUX_UNROLLED(a - b);
+        case Op::multiply:
+          SPIKEMUX_UNROLLED(a * b);
+        case Op::divide:
+          SPIKEMUX_UNROLLED(a / b);
+        case Op::min:
+          SPIKEMUX_UNROLLED(least(a, b));
+        case Op::max:
+          SPIKEMUX_UNROLLED(most(a, b));
+        case Op::less:
+          SPIKEMUX_UNROLLED(truth(hn::Lt(a, b)));
+        case Op::less_or_equal:
+          SPIKEMUX_UNROLLED(truth(hn::Le(a, b)));
+        case Op::equal:
+          SPIKEMUX_UNROLLED(truth(hn::Eq(a, b)));
+        case Op::unequal:
+          SPIKEMUX_UNROLLED(truth(hn::Not(hn::Eq(a, b))));
+        case Op::select:
+          SPIKEMUX_UNROLLED(hn::IfThenElse(hn::Eq(a, set(0)), c, b));
+        case Op::multiply_add:
+          SPIKEMUX_UNROLLED(a * b + c);
+        default:
+          run_costly(each);
+      }
+    }
+  }
+
+  HWY_NOINLINE void run_costly(const Instruction& each) const {
+    if (each.op == Op::solve) return solve(program_.solvers[each.a]);
+    const std::size_t size = size_;
+    double* const to = column(each.to);
+    const double *first = column(each.a), *second = column(each.b), *third = column(each.c);
+    switch (each.op) {
+      case Op::floor:
+        SPIKEMUX_FOR_LANES(hn::Floor(a) + set(0));  // never -0
+      case Op::sqrt:
+        SPIKEMUX_FOR_LANES(hn::Sqrt(a));
+      case Op::exp:
+        SPIKEMUX_FOR_LANES(unless_nan(a, exp(d, a)));
+      case Op::expm1:
+        SPIKEMUX_FOR_LANES(unless_nan(a, expm1(d, a)));
+      case Op::log:
+        SPIKEMUX_FOR_LANES(unless_nan(a, log(d, a)));
+      case Op::sin_turns:
+        SPIKEMUX_FOR_LANES(
+            hn::IfThenElse(hn::Lt(hn::Abs(a), set(0x1p51)), sin_turns(d, a), set(not_a_number)));
+      case Op::power:
+        SPIKEMUX_FOR_LANES(power(a, b));
+      case Op::uniform:
+        SPIKEMUX_FOR_LANES(draw(a, b, *third));
+      case Op::poisson:
+        for (std::size_t i = 0; i < size; ++i) to[i] = poisson_quantile(first[i], second[i]);
+        break;
+      default:
+        break;
+    }
+  }
+#undef SPIKEMUX_UNROLLED
+#undef SPIKEMUX_FOR_LANES
+
+  HWY_INLINE V draw(V step, V neuron, double number) const {
+    const hn::RebindToUnsigned<D> bits;
+    auto first = hn::Zero(bits), second = first;
+    random_halves(bits, {program_.seed, Purpose::neuron_equation, static_cast<std::uint32_t>(number)},
+                  whole(neuron), whole(step), first, second);
+    return unit_interval(d, first);
+  }
+
+  // A solver's work slots.
+  std::size_t time_left() const { return program_.first_work_slot; }
+  std::size_t substep() const { return time_left() + 1; }
+  std::size_t slope(std::size_t variable, std::size_t stage) const {
+    return substep() + 1 + variable * Solver::stages + stage;
+  }
+
+  HWY_INLINE V weighted_slopes(std::size_t variable, std::size_t lane, const double* weights,
+                               std::size_t stages) const {
+    V sum = set(0);
+    for (std::size_t stage = 0; stage < stages; ++stage)
+      sum = sum + set(weights[stage]) * get(slope(variable, stage), lane);
+    return sum * get(substep(), lane);
+  }
+
+  /// A lane that has time left takes its substep, or else shortens it.
+  HWY_NOINLINE void try_substep(const Solver& solver) const {
+    const std::size_t variables = solver.results.size();
+    for (std::size_t stage = 0; stage < Solver::stages; ++stage) {
+      for (std::size_t i = 0; i < size_; i += lanes) {
+        put(solver.elapsed, i,
+            set(solver.step_ms) - get(time_left(), i) + set(stage_times[stage]) * get(substep(), i));
+        for (std::size_t v = 0; v < variables; ++v)
+          put(solver.stage[v], i,
+              get(solver.results[v], i) + weighted_slopes(v, i, stage_weights[stage], stage));
+      }
+      run(solver.code);
+      for (std::size_t v = 0; v < variables; ++v) {
+        for (std::size_t i = 0; i < size_; i += lanes) put(slope(v, stage), i, get(solver.rates[v], i));
+      }
+    }
+    for (std::size_t i = 0; i < size_; i += lanes) {
+      V worst = set(1e-4);
+      for (std::size_t v = 0; v < variables; ++v) {
+        const V before = get(solver.results[v], i);
+        const V error = hn::Abs(weighted_slopes(v, i, error_weights, Solver::stages)) /
+                        (get(solver.absolute_error, i) + get(solver.relative_error, i) * hn::Abs(before));
+        worst = most(worst, least(set(1e4), error));  // NaN counts as large.
+        put(solver.stage[v], i, before + weighted_slopes(v, i, result_weights, Solver::stages));
+      }
+      const V length = get(substep(), i), before = get(time_left(), i);
+      const auto takes = hn::And(hn::Le(worst, set(1)), hn::Gt(before, set(0)));
+      for (std::size_t v = 0; v < variables; ++v)
+        put(solver.results[v], i, hn::IfThenElse(takes, get(solver.stage[v], i), get(solver.results[v], i)));
+      const V left = hn::IfThenElse(takes, before - length, before);
+      put(time_left(), i, left);
+      put(substep(), i, least(left, length * set(0.85) / hn::Sqrt(hn::Sqrt(worst))));
+    }
+  }
+
+  bool is_finished(std::size_t lane) const { return hn::AllTrue(d, hn::Eq(get(time_left(), lane), set(0))); }
+
+  void solve(const Solver& solver) const {
+    std::size_t busy = 0;
+    for (std::size_t i = 0; i < size_; i += lanes) {
+      for (std::size_t v = 0; v < solver.results.size(); ++v)
+        put(solver.results[v], i, get(solver.initial[v], i));
+      put(time_left(), i, hn::IfThenZeroElse(hn::Eq(get(solver.active, i), set(0)), set(solver.step_ms)));
+      put(substep(), i, get(time_left(), i));
+      busy += is_finished(i) ? 0 : lanes;
+    }
+    // All go together while most have work. Each lane gets the same tries either way.
+    std::size_t shared_tries = 0;
+    for (; 2 * busy > size_ && shared_tries < Solver::most_tries; ++shared_tries) {
+      try_substep(solver);
+      busy = 0;
+      for (std::size_t i = 0; i < size_; i += lanes) busy += is_finished(i) ? 0 : lanes;
+    }
+    for (std::size_t i = 0; busy > 0 && i < size_; i += lanes) {
+      const Machine one_vector(program_, slots_ + i, lanes);
+      for (std::size_t tries = shared_tries; !is_finished(i) && tries < Solver::most_tries; ++tries)
+        one_vector.try_substep(solver);
+      for (const Slot result : solver.results)
+        put(result, i,
+            hn::IfThenElse(hn::Eq(get(time_left(), i), set(0)), get(result, i), set(not_a_number)));
+    }
+  }
+
+  const Program& program_;
+  double* slots_;
+  std::size_t size_;
+};
+
+}  // namespace
+
+void run_on_columns(const Program& program, double* slots, std::size_t size) {
+  using D = hn::CappedTag<double, 8>;
+  constexpr std::size_t lanes = hn::MaxLanes(D());
+  Machine<D, equations::column_lanes>(program, slots, (size + lanes - 1) / lanes * lanes).run(program.code);
+}
+
+#if HWY_TARGET == HWY_STATIC_TARGET
+void run_on_lane(const Program& program, std::span<const Instruction> code, double* slots) {
+  Machine<hn::CappedTag<double, 1>, 1>(program, slots, 1).run(code);
+}
+#endif
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+
+HWY_EXPORT(run_on_columns);
+
+void equations::run_columns(const Program& program, double* slots, std::size_t lanes) {
+  HWY_DYNAMIC_DISPATCH(run_on_columns)(program, slots, lanes);
+}
+
+void equations::run_lane(const Program& program, std::span<double> slots) {
+  for (const auto& [slot, value] : program.numbers) slots[slot] = value;
+  HWY_STATIC_DISPATCH(run_on_lane)(program, program.code, slots.data());
+}
+
+std::vector<double> equations::evaluate(const Program& program, std::span<const double> inputs) {
+  std::vector<double> slots(program.slots), outputs;
+  std::ranges::copy(inputs, slots.begin());
+  run_lane(program, slots);
+  outputs.reserve(program.outputs.size());
+  for (const Slot slot : program.outputs) outputs.push_back(slots[slot]);
+  return outputs;
+}
+
+double equations::evaluate(Op op, double a, double b, double c) {
+  std::array<double, 4> slots = {a, b, c};
+  const Instruction instruction = {op, 3, 0, 1, 2};
+  HWY_STATIC_DISPATCH(run_on_lane)({}, {&instruction, 1}, slots.data());
+  return slots[3];
+}
+
+}  // namespace spikemux::sim
+#endif

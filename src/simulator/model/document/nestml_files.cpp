@@ -1,0 +1,53 @@
+#include "simulator/model/document/nestml_files.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/document/toml_text.hpp"
+#include "simulator/model/values/nestml_source.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// TOML holds only UTF-8. Other bytes can stand only in comments, where they mean nothing.
+std::string in_utf8(std::string text) {
+  std::string comment = "#" + text;
+  std::ranges::replace_if(
+      comment, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; }, ' ');
+  try {
+    parse_toml(comment, "");
+  } catch (const toml::parse_error&) {
+    std::ranges::replace_if(
+        text, [](unsigned char byte) { return byte > 0x7f; }, '\x7f');
+  }
+  return text;
+}
+
+std::optional<std::string> text_of(const std::filesystem::path& file) try {
+  return in_utf8(read_nestml_file(file));
+} catch (const InputError&) {
+  return {};
+}
+
+}  // namespace
+
+void include_nestml_files(toml::table& document, const std::filesystem::path& folder) {
+  std::map<std::string, std::optional<std::string>> texts;
+  for (const char* kind : {"synapse_type", "population"}) {
+    for (toml::table* section : sections_of(document, kind)) {
+      const auto model = (*section)["model"];
+      if (!model || !names_nestml(*model.node()) || model["text"]) continue;
+      const auto file = (model.is_table() ? model["file"] : model).value<std::string>();
+      if (!file) continue;
+      if (!texts.contains(*file)) texts[*file] = text_of(folder / *file);
+      const std::optional<std::string>& text = texts.at(*file);
+      if (!text) continue;
+      if (!model.is_table()) section->insert_or_assign("model", toml::table{{"file", *file}});
+      (*section)["model"].as_table()->insert("text", *text);
+    }
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,1 @@
+spikemux_add_library(nestml PUBLIC spikemux::equations spikemux::neurons)

@@ -1,0 +1,220 @@
+#include "simulator/nestml/neuron.hpp"
+
+#include <cmath>
+#include <deque>
+
+#include "simulator/equations/compile.hpp"
+#include "simulator/equations/neuron_equations.hpp"
+#include "simulator/nestml/neuron_step.hpp"
+
+namespace spikemux::sim::nestml {
+namespace {
+
+using Common = CommonParameters;
+using Form = NeuronParameter::Form;
+
+constexpr std::size_t most_parameters = 500;
+
+// NESTML's names and defaults. A substep's error stays below the first, plus the second times the variable.
+constexpr NeuronParameter absolute_error = {"gsl_abs_error_tol", 1e-6, Form::positive};
+constexpr NeuronParameter relative_error = {"gsl_rel_error_tol", 1e-6, Form::not_negative};
+
+/// With their keys, a copy of a built-in model draws the same values.
+constexpr NeuronParameter keyed[] = {
+    Common::C_m, Common::tau_m, Common::t_ref, Common::E_L,        Common::V_th,       Common::V_reset,
+    Common::V_m, Common::I_e,   Common::V_min, Common::tau_syn_ex, Common::tau_syn_in, Common::tau_minus};
+
+/// Owns all that its NeuronModel refers to.
+struct DefinedNeuron {
+  NeuronModel model = {};
+  NeuronEquations equations;
+  std::deque<std::string> texts;
+  std::vector<NeuronParameter> parameters;
+  std::vector<Recordable> recordables;
+  std::vector<std::string_view> port_names;
+};
+
+/// An invariant `p > 0` or `p >= 0` is one of the usual forms, whose refusals name the value.
+std::optional<Form> form_of(const Declaration& declaration) {
+  if (!declaration.invariant) return declaration.type.kind == Type::Kind::boolean ? Form::flag : Form::any;
+  const Expression& test = *declaration.invariant;
+  if (test.kind != Expression::Kind::operation || (test.name != ">" && test.name != ">=") ||
+      test.operands[0].kind != Expression::Kind::name || test.operands[0].name != declaration.name ||
+      test.operands[1].kind != Expression::Kind::number || test.operands[1].value != 0)
+    return {};
+  return test.name == ">" ? Form::positive : Form::not_negative;
+}
+
+class Builder {
+ public:
+  Builder(const Source& source, double step_ms, DefinedNeuron& made)
+      : source_(source),
+        model_(parse(source.text, source.name)),
+        step_ms_(step_ms),
+        made_(made),
+        defaults_(model_, graph_, step_ms),
+        interpreter_(model_, graph_, step_ms) {}
+
+  void build(std::uint64_t seed) {
+    defaults_.declare_numbers();
+    for (const Declaration& each : model_.parameters)
+      interpreter_.declare(each, add_parameter(each, false), false);
+    for (const Declaration& each : model_.internals)
+      interpreter_.declare(each, interpreter_.initial_value(each), false);
+    std::vector<const Declaration*> state;
+    for (const Declaration& each : model_.state) {
+      if (is_of_kernel(model_, each.name)) continue;
+      state.push_back(&each);
+      interpreter_.declare(each, initial_.emplace_back(add_parameter(each, true)), true);
+    }
+    add_conditions();
+    for (const Declaration* each : state)
+      interpreter_.globals.at(each->name).node = graph_.leaf(Level::state);
+
+    const Node absolute = graph_.leaf(Level::parameter), relative = graph_.leaf(Level::parameter);
+    const NeuronStep step(model_, graph_, interpreter_, step_ms_, absolute, relative);
+    if (step.dynamics().needs_solver()) {
+      add_parameter(absolute_error, absolute, model_.place);
+      add_parameter(relative_error, relative, model_.place);
+    }
+    for (const NeuronParameter& each : {Common::tau_minus, Common::tau_minus_triplet}) {
+      if (!defaults_.globals.contains(each.name))
+        add_parameter(each, graph_.leaf(Level::parameter), model_.place);
+    }
+    for (const Declaration* each : state)
+      add_variable(*each, step.before().at(each->name).node, interpreter_.globals.at(each->name).node);
+    for (const std::string& name : step.dynamics().convolution_variables())
+      add_variable({model_.place, name}, step.before().at(name).node, interpreter_.globals.at(name).node);
+    for (const Declaration& each : model_.inlines) {
+      const bool is_alias = each.value->kind == Expression::Kind::call && each.value->name == "convolve";
+      if (each.is_recordable || (is_alias && step.dynamics().variable_of(*each.value)))
+        add_variable(each, graph_.leaf(Level::state), interpreter_.value_of_inline(each).node);
+    }
+    compile_programs(step, seed);
+    describe_model(step);
+  }
+
+ private:
+  std::string_view kept(std::string text) { return made_.texts.emplace_back(std::move(text)); }
+
+  void add_parameter(const NeuronParameter& parameter, Node leaf, Place place) {
+    if (parameters_.size() == most_parameters)
+      refuse(place, "a model may have at most {} parameters", most_parameters);
+    for (const NeuronParameter& other : made_.parameters) {
+      if (other.key == parameter.key)
+        refuse(place, "'{}' needs another name, beside '{}'", parameter.name, other.name);
+    }
+    made_.parameters.push_back(parameter);
+    parameters_.push_back(leaf);
+  }
+
+  Node add_parameter(const Declaration& declaration, bool is_initial) {
+    const double value = defaults_.number_of(declaration);
+    NeuronParameter parameter = {kept(public_name(declaration.name)), value,
+                                 form_of(declaration).value_or(Form::any)};
+    if (const auto* same = std::ranges::find(keyed, parameter.name, &NeuronParameter::name);
+        same != std::end(keyed))
+      parameter.key = same->key;
+    parameter.allowed_infinity = std::isinf(value) ? value : 0;
+    parameter.is_initial = is_initial;
+    if (is_of_trace(parameter) && is_initial)
+      refuse(declaration.place, "the name '{}' is taken", parameter.name);
+    if (is_of_trace(parameter)) parameter.form = Form::positive;
+    if ((parameter.form == Form::positive && value <= 0) ||
+        (parameter.form == Form::not_negative && value < 0))
+      refuse(declaration.place, "the value of '{}' is too low", declaration.name);
+    add_parameter(parameter, graph_.leaf(Level::parameter), declaration.place);
+    return parameters_.back();
+  }
+
+  void add_condition(Node holds, Place place, std::string_view what) {
+    conditions_.push_back(holds);
+    made_.equations.conditions.push_back(fmt::format("{} at {}", what, describe(source_.file, place)));
+  }
+
+  void add_conditions() {
+    for (const auto* block : {&model_.parameters, &model_.internals, &model_.state}) {
+      for (const Declaration& each : *block) {
+        if (is_of_kernel(model_, each.name)) continue;
+        const bool is_given = block != &model_.internals;
+        if (each.invariant && !(is_given && form_of(each)))
+          add_condition(interpreter_.truth_of(*each.invariant), each.place, "the condition on " + each.name);
+        const Node value = interpreter_.globals.at(each.name).node;
+        if (is_given && each.type.kind == Type::Kind::integer)
+          add_condition(graph_.apply(Op::equal, value, graph_.apply(Op::floor, value)), each.place,
+                        "the type integer of " + each.name);
+      }
+    }
+  }
+
+  void add_variable(const Declaration& declaration, Node before, Node after) {
+    if (before_.size() == most_variables)
+      refuse(declaration.place, "a model may have at most {} variables", most_variables);
+    made_.recordables.push_back({kept(public_name(declaration.name)), kept(declaration.type_text),
+                                 variable::common + before_.size()});
+    before_.push_back(before);
+    after_.push_back(after);
+  }
+
+  static std::vector<Node> joined(std::vector<Node> nodes, const std::vector<Node>& more) {
+    nodes.insert(nodes.end(), more.begin(), more.end());
+    return nodes;
+  }
+
+  void compile_programs(const NeuronStep& step, std::uint64_t seed) {
+    const Dynamics& dynamics = step.dynamics();
+    const std::vector<Node> outputs = joined(after_, {step.spikes()});
+    const std::vector<Node> coefficients = coefficients_of(graph_, outputs);
+    initial_.resize(before_.size(), zero);
+    NeuronEquations& all = made_.equations;
+    all.variables = before_.size();
+    all.coefficients = coefficients.size();
+    all.linear_variables = dynamics.linear_variables();
+    all.step_ms = step_ms_;
+    all.check = compile(graph_, parameters_, conditions_);
+    all.matrix = compile(graph_, parameters_, dynamics.matrix());
+    all.start = compile(graph_, joined(parameters_, dynamics.propagators()), joined(initial_, coefficients));
+    // A neuron without a port for spikes still has the engine's one.
+    std::vector<Node> inputs = step.inputs();
+    while (inputs.size() < NeuronEquations::first_port + 2) inputs.push_back(graph_.leaf(Level::state));
+    all.step = compile(graph_, joined(joined(before_, coefficients), inputs), outputs);
+    all.step.seed = seed;
+  }
+
+  void describe_model(const NeuronStep& step) {
+    if (step.receptors().size() > 1) {
+      for (const std::string& name : step.receptors()) made_.port_names.push_back(kept(name));
+    }
+    NeuronModel& model = made_.model;
+    model.name = kept(model_.name);
+    model.number = defined_model_number;
+    model.weight_effect = WeightEffect::none;
+    model.may_fail = true;
+    model.parameters = made_.parameters;
+    model.recordables = made_.recordables;
+    model.variables = variable::common + made_.equations.variables;
+    model.coefficients = coefficient::common + made_.equations.coefficients;
+    model.equations = &made_.equations;
+    model.content = model_.digest;
+    model.port_names = made_.port_names;
+  }
+
+  const Source& source_;
+  const Definition model_;
+  double step_ms_;
+  DefinedNeuron& made_;
+  Graph graph_;
+  Interpreter defaults_, interpreter_;
+  std::vector<Node> parameters_, conditions_;
+  std::vector<Node> initial_, before_, after_;  ///< By variable.
+};
+
+}  // namespace
+
+std::shared_ptr<const NeuronModel> define_neuron(const Source& source, double step_ms, std::uint64_t seed) {
+  const auto made = std::make_shared<DefinedNeuron>();
+  within_file(source.file, [&] { Builder(source, step_ms, *made).build(seed); });
+  return {made, &made->model};
+}
+
+}  // namespace spikemux::sim::nestml

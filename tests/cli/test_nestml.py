@@ -1,0 +1,48 @@
+"""A run keeps its NESTML models, and needs their files no more."""
+
+import shutil
+from pathlib import Path
+
+DATA = Path(__file__).parents[1] / "data" / "nestml"
+MODEL = """
+simulation = { duration_ms = 100, seed = 2 }
+[[population]]
+name = "n"
+size = 90
+model = "equations/plateau.nestml"
+params = { I_bias = "uniform(200, 400)", noise = 100 }
+[[projection]]
+source = "n"
+target = "n"
+rule = "fixed_indegree"
+indegree = 10
+weight = 2
+receptor_type = 2
+"""
+
+
+def test_a_run_resumes_and_branches_by_the_content_of_its_equations(lab):
+    file = lab.path / "equations" / "plateau.nestml"
+    file.parent.mkdir()
+    text = b"# Latin-1: \xe9\n" + (DATA / file.name).read_bytes()
+    file.write_bytes(text)
+    (lab.path / "model.toml").write_text(MODEL)
+    lab.call("reference", "model.toml", "--out", "whole")
+    lab.call("run", "model.toml", "--out", "run", "--duration", 40, "--processes", 2)
+
+    branch = ("branch", "run", "--duration", 100, "--model", "model.toml", "--out")
+    file.write_bytes(text.replace(b"-50 mV", b"-51 mV"))
+    assert "NESTML text" in lab.call(*branch, "refused", expect=2).stderr
+    file.write_bytes(text + b"# Only a comment.\n")
+    lab.call(*branch, "same")
+    assert lab.report("same")["model_digest"] == lab.report("whole")["model_digest"]
+
+    shutil.rmtree(file.parent)
+    assert "cannot read equations/plateau.nestml" in lab.call("plan", "model.toml", expect=2).stderr
+    changed = lab.call(
+        "branch", "run", "--out", "other", "--duration", 100, "--set", "population.n.params.kick=0"
+    )
+    assert "kick: 20 -> 0" in changed.stdout + changed.stderr
+    lab.call("resume", "run", "--duration", 100, "--processes", 1, "--threads", 3)
+    lab.call("compare", "run", "whole")
+    lab.call("verify", "run")

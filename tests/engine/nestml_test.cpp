@@ -1,0 +1,90 @@
+// Models in NESTML, in the engine and the reference.
+#include <gmock/gmock.h>
+
+#include "dynamics/models.hpp"
+#include "engine/harness.hpp"
+#include "nestml/texts.hpp"
+#include "numerics/every_target.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::string projection(const std::string& source, const std::string& target, const std::string& keys) {
+  return fmt::format(
+      "[[projection]]\nsource = '{}'\ntarget = '{}'\nrule = 'fixed_indegree'\nindegree = 8\n{}\n", source,
+      target, keys);
+}
+
+std::string alpha_network(const std::string& model) {
+  return population("n", 300, model, "I_e = 'uniform(300, 500)', tau_m = 'uniform(8, 12)', tau_syn_in = 10") +
+         projection("n", "n", "weight = 'normal(0, 60)'\ndelay = 'uniform(0.5, 3)'") +
+         stimulus("poisson_generator", "n", "rate = 900\nweight = 10") +
+         stimulus("dc_generator", "n", "amplitude = 50\nstart = 20\nstop = 40");
+}
+
+TEST(Nestml, ACopyOfABuiltInNeuronFiresAsThatDoes) {
+  const std::vector<Spike> built_in = simulate(model_from(alpha_network("iaf_psc_alpha"), 100), {}).record;
+  EXPECT_GT(built_in.size(), 500);
+  EXPECT_EQ(simulate(model_from(alpha_network(nestml_path("alpha")), 100), {}).record, built_in);
+}
+
+TEST(Nestml, NeuronsHaveTheReferencesBitsOnEveryLayoutAndVectorWidth) {
+  // The small populations share subgroups, but only those of one model.
+  const std::string plateau = nestml_path("plateau");
+  const Model model = model_from(
+      alpha_network(nestml_path("alpha")) +
+          population("p", 75, plateau,
+                     "I_bias = 'uniform(100, 400)', noise = 200, tau_fall = 'uniform(0.01, 0.05)'") +
+          population("q", 3, plateau, "I_bias = 400, is_adapting = false") +
+          population("r", 2, nestml_path("alpha"), "I_e = 600") +
+          projection("n", "p", "weight = 'normal(20, 80)'\nreceptor_type = 1") +
+          projection("p", "p", "weight = 3\nreceptor_type = 2") + projection("p", "n", "weight = 20") +
+          stimulus("poisson_generator", "p", "rate = 300\nweight = 0.5\nreceptor_type = 3") +
+          stimulus("noise_generator", "p", "std = 100") +
+          "[[recorder]]\nname = 'm'\nmodel = 'multimeter'\ntarget = 'p'\ninterval = 0.7\n"
+          "record_from = ['V', 'I_slow', 'a__d', 'slow__X__distal']\n",
+      40);
+  const Outcome reference = reference_outcome(model);
+  EXPECT_GT(std::ranges::count_if(reference.record, [](Spike each) { return each.source >= 300; }), 100);
+  for_every_vector_target([&] { EXPECT_EQ(simulate(model, {}), reference); });
+  EXPECT_EQ(Trial(model).run_to(213, {2, 3, 2}, 30).run_to(model.last_step, {3, 1, 1}).outcome, reference);
+}
+
+std::string inline_population(const std::string& text, const std::string& params = "") {
+  return fmt::format("[[population]]\nname = 'n'\nsize = 70\nmodel.text = '''{}'''\nparams = {{ {} }}\n",
+                     text, params);
+}
+
+TEST(Nestml, AVariableThatIsNoNumberStopsTheRunAtItsStep) {
+  const Model model =
+      model_from(inline_population(edited(nestml_text("alpha"), "waiting = pause", "I_in = ln(-1) * 1 pA"),
+                                   "I_e = 1000"),
+                 10);
+  const auto fails = ThrowsMessage<InputError>(HasSubstr("at 4.8 ms (step 48), neuron 1 of population 'n'"));
+  EXPECT_THAT([&] { simulate(model, {}); }, fails);
+  EXPECT_THAT([&] { reference_outcome(model); }, fails);
+}
+
+TEST(Nestml, ConditionsAndPortsAreChecked) {
+  const std::string alpha = nestml_text("alpha");
+  const std::pair<std::string, const char*> cases[] = {
+      {inline_population(alpha, "V_reset = -50"), "breaks the condition on V_reset at the NESTML text:11:9"},
+      {inline_population(alpha, "V_reset = 'uniform(-60, -50)'"), "breaks the condition on V_reset"},
+      {inline_population(alpha, "waiting = 0.5"), "breaks the type integer of waiting"},
+      {inline_population(alpha, "C_m = 0"), "C_m must be above 0"},
+      {inline_population(alpha, "pause = 3"), "unknown parameter of alpha_neuron 'pause'"},
+      {population("n", 1, "missing.nestml", ""), "cannot read missing.nestml"},
+      {population("n", 9, nestml_path("plateau"), "") + projection("n", "n", ""),
+       "needs a receptor_type from 1 to 3, for its ports proximal, distal, soma"}};
+  for (const auto& [text, message] : cases) {
+    const std::string body = text;
+    EXPECT_THAT([&] { check_neurons(model_from(body, 1)); }, ThrowsMessage<InputError>(HasSubstr(message)));
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test

@@ -1,0 +1,1 @@
+spikemux_add_test(nestml spikemux::nestml)
