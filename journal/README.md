@@ -179,12 +179,13 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [short-messages](short-messages.md) | Processes compare digests of what they know, so that messages do not grow with the machines. | |
 | [done-step-in-a-recovery](done-step-in-a-recovery.md) | While a recovery is held up, all machines show the highest saved step as done. | |
 | [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
-| [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | |
+| [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | [witness-alone](witness-alone.md) |
 | [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
-| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | In part: [witness](witness.md) |
+| [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | [witness-alone](witness-alone.md) |
 | [witness](witness.md) | One record outside the machines says who runs a run and what is saved. | |
 | [witness-stores](witness-stores.md) | A shared folder or etcd keeps that record, and changes it by compare-and-swap. | |
 | [witness-in-the-program](witness-in-the-program.md) | The launchers, MPI jobs and scripts find a witness, and pass on the user's word. | |
+| [witness-alone](witness-alone.md) | New secrets, votes, vouching and the judging of backups are deleted, and half of the machines may go on. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
 

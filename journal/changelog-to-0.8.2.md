@@ -146,7 +146,7 @@ Upgrade all machines at once, and resume each learning run and each run on sever
 | A disk error gives status 3 and names the file, also in `status` and the commands that read results. A run no longer computes saved steps again because a read failed. | Try again once the disk works. For a lasting error, add `--accept-lost-steps`. |
 | In the library, `RecordReader`, `open_checkpoint`, `origin_in` and `take_in` throw `DiskError` for a failed read. | Catch it where you relied on `FormatError`, `InputError` or `TakenIn::damage`. |
 | With `--evict-after`, `resume` refuses a list without the folders of a majority, unless the run has stopped in order. Backups stand for those only if all folders are copies. | If those machines are lost, end their processes and add `--accept-lost-steps`. |
-| A run takes in an empty, old or copied folder under its present secret only if more than half of its disks stay, and at least two. So one lost disk of two is refused with status 2, as is a list that keeps several disks but fewer than half. Earlier secrets then stay refused. | Make [a new secret](../docs/cluster.md#when-the-run-needs-a-new-secret) in a new file, and resume all machines with it. Put its path into your boot scripts. |
+| A run takes in an empty, old or copied folder under its present secret only if more than half of its disks stay, and at least two. So one lost disk of two is refused with status 2, as is a list that keeps several disks but fewer than half. Earlier secrets then stay refused. | Make a new secret in a new file, and resume all machines with it. Put its path into your boot scripts. |
 | A script whose machines lose more than half of the disks at once goes on in a new run folder. | Read the last `run-N`. |
 | `resume` of a script's kept run writes its log anew. | Leave its `model/` folder writable. |
 | A model is refused if a random weight could have the other sign than its `Wmax`, or if `draws` name the position of another section that draws the same. | Bound the weight, as with `min = 0`. Give the `draws` a `stream` of 1000 or more. To keep the old record, name its [quirk](../docs/builders/old-runs.md#quirks). |
@@ -365,7 +365,7 @@ If you come from 0.5.0 or earlier, also read which results the sections below li
 
 **Clusters**
 
-- A waiting machine goes on with a restarted one only if [a second disk vouches](../docs/cluster.md#if-a-waiting-machine-asks-to-be-resumed) for it. In a run on two disks, it therefore exits with 3 when the other comes back empty, copied or rebooted.
+- A waiting machine goes on with a restarted one only if a second disk vouches for it. In a run on two disks, it therefore exits with 3 when the other comes back empty, copied or rebooted.
   Give it the `resume` that it prints, unless you have replaced it. A plain crash, and one lost disk of three, need nothing more.
 - A `resume` that is paused before the run starts needs a second disk to vouch for it too. If it exits with 3, give the command again, unless you have replaced the machine.
 - Running machines that all share one folder no longer evict the last machine with another disk. They exit with 3 after `--timeout`. Resume them to go on without it.

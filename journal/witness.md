@@ -30,7 +30,7 @@ So a later winner has every reported step, and an earlier one reports nothing mo
 | Where is the witness named? | In every checkpoint, segment and mark, as a field that 0.8.2 refuses | `run.json` is written before the ranks know the disks, and applications have none. A mark alone can be damaged. |
 | What identifies it? | Its address, and a key that is the run's id until it moves | We first gave each record a random id. After `--new-witness` at the same address, old disks would then call the new record foreign, and ask for another new one. Now they read it, and are refused. |
 | How does a start know that the run is live? | It is not, if one of the record's members is here. Otherwise the start watches the record for 12 s, which a live run renews every 5 s. | Watching at every start adds 12 s to each crash. Members alone refuse a job that comes back on other nodes. Inodes tell a copy from a move, but are what we want to be rid of. Safety does not rest on this. |
-| Does a shared run folder get a record? | Only if the user gives `--witness` | It has no disk that could be missing, and a record in it would be copied, restored and lost with it. Its marks and `place` files already do what the swap would. It would be one more file whose damage stops a run. |
+| Does a shared run folder get a record? | Only with `--witness`, or [for evictions](witness-alone.md) | It has no disk that could be missing, and a record in it would be copied, restored and lost with it. Its marks and `place` files already do what the swap would. It would be one more file whose damage stops a run. |
 | Does a loser stop when a renewal fails? | No. Its next save ends the epoch, and the next join or look at the record stops it. | A replaced rank 0 that aborts can reach the run that has replaced it. |
 
 ## What comes before the swap
@@ -119,5 +119,4 @@ So a save takes about 1.3 ms longer, with the witness on a local disk. That is o
 The last two rows also show that [the interface for learning rules](learning-rules.md) has left pair STDP as fast as it was.
 Each start and recovery has about a dozen more small collectives, and one read and two swaps of the record.
 
-No line was deleted yet. The rules, the stores and their use in the launcher took about 2,100 lines, and `launch` and `checkpoint` have grown from 37,155 to about 40,500 in this release.
-New secrets, meetings, the notes in `/dev/shm` and the votes now guard nothing that the witness does not, except in a run that has none. Removing them is the next step.
+The rules, the stores and their use in the launcher took about 2,100 lines. They made [twice as many needless](witness-alone.md).

@@ -66,9 +66,6 @@ class Disk {
   }
   /// Whether that name leads out of the folder that holds it, as a symbolic link or a mount does.
   virtual bool leads_elsewhere(const Path& /*path*/) { return false; }
-  /// A number that a file or folder keeps when it is renamed, and that no copy of it has. 0 if it is missing,
-  /// or if the disk does not tell.
-  virtual std::uint64_t identity(const Path& /*path*/) { return 0; }
   /// What the user may yet write in a folder. The largest number if the disk does not tell.
   virtual std::uint64_t free_bytes(const Path& /*folder*/) { return ~std::uint64_t{0}; }
   /// What all files in a folder and below it take. Only a run with a budget asks.

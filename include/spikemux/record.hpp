@@ -74,7 +74,6 @@ struct StoredSteps {
   std::uint64_t epoch = 0;    ///< The newest in which the folder shows that all processes have worked.
   std::uint32_t disks = 0;    ///< How many the run had in that epoch, or 0 if that is not known.
   bool keeps_record = false;  ///< Then only the newest saved steps may be missing from the folder's record.
-  std::vector<Digest> secrets = {};  ///< Each Transport::trace_of_secret() that it has had on several disks.
   std::optional<WitnessName> witness = {};
 };
 
@@ -84,17 +83,6 @@ Step last_saved_step(Disk& disk, const Path& folder);
 /// The version of the stored formats in which the folder's mark was written. 0 if it has none, or a damaged
 /// one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
-
-/// How far a folder has come in the epoch of its mark. Every disk has stored its parts of a checkpoint before
-/// any marks it, so no crash leaves one folder's `stored` behind another's `saved` of the same epoch.
-struct EpochProgress {
-  Step saved = 0;
-  Step stored = 0;  ///< By the names of its files, whatever has become of their contents.
-  bool is_copy =
-      false;  ///< Its mark shows that another folder came so far, or that it was put back from one.
-};
-
-EpochProgress progress_in_last_epoch(Disk& disk, const Path& run_folder);
 
 /// The run that the folder's files name. Empty if none is left to tell it. Throws InputError for a mixture.
 std::optional<StoredRun> stored_run(Disk& disk, const Path& folder);

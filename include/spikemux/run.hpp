@@ -139,6 +139,8 @@ struct CheckpointPolicy {
 class RunObserver {
  public:
   virtual ~RunObserver() = default;
+  /// Right before on_start: how many disks hold the run.
+  virtual void on_disks(Machine /*count*/) {}
   /// All processes go on after `step`: at the start, and after every recovery.
   virtual void on_start(Step /*step*/) {}
   virtual void on_interval(Interval /*interval*/) {}
@@ -188,10 +190,6 @@ struct RunOptions {
   /// Tells this run's files from those of another run of the same model, which are then refused. It is the
   /// same in every call. With 0, any run's files of this model and origin will do.
   std::uint64_t id = 0;
-  /// Under a secret that the run has had, it takes in an empty, old or copied folder only if more than half
-  /// of its disks stay, and at least two. Otherwise that is an InputError, since a replaced machine could
-  /// take saved steps back. False is for an application that shuts such machines out by itself.
-  bool demands_new_secret = true;
   /// Ascending, and alike on all processes. The copies then lie so that they outlast a rack of the full list.
   std::vector<LeftOutMachine> left_out = {};
   /// The most bytes that `folder` may hold on this process's disk, with all other files in it. It counts like

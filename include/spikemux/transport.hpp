@@ -38,9 +38,6 @@ class Transport {
   /// Whether the application may block all calls of this transport while it waits for a peer. Messages then
   /// leave without poll(), and nothing that a peer needs is held back for later.
   virtual bool can_be_shut_out() const { return false; }
-  /// A few bits that follow from the secret by which it admits peers, if it has one. Equal on all processes.
-  /// run() stores them where others can read them: see RunOptions::demands_new_secret.
-  virtual std::optional<std::uint64_t> trace_of_secret() const { return {}; }
 
   /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. A
   /// message opens a link if there is none, and its sender then keeps that up. While no link is up, a message

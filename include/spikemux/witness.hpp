@@ -42,14 +42,9 @@ class Witness {
 /// The record of the run with that `key`, in a `folder` that all machines share. It never creates `folder`.
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key);
 
-/// What a machine keeps when its processes are restarted, where no snapshot of a disk takes it back. Only its
-/// first process calls it, from any thread. The calls must be quick.
+/// What a machine keeps when its processes are restarted. Only its first process calls it.
 class MachineMemory {
  public:
-  struct Save {
-    std::uint64_t epoch = 0;
-    Step step = 0;
-  };
   struct Claims {
     /// The random numbers under which its last epochs have claimed the run, newest first. Unused ones are 0.
     std::array<std::uint64_t, 8> numbers = {};
@@ -58,10 +53,6 @@ class MachineMemory {
   };
 
   virtual ~MachineMemory() = default;
-  /// On several disks, once a save is complete and before any of them says so.
-  virtual void note(Save save) = 0;
-  /// Unless RunOptions::may_recompute, this counts as saved whatever the disks say of that epoch or before.
-  virtual Save last_noted() = 0;
   virtual void note_claims(const Claims& claims) = 0;
   virtual Claims claims() = 0;
 };
@@ -80,7 +71,8 @@ struct WitnessOptions {
   /// Unless it is 0, a run whose files name no witness has its record under this, in place of RunOptions::id.
   /// A new run that gives an earlier one's key is refused as if it had lost that run's steps.
   std::uint64_t key = 0;
-  /// For an application that goes on without machines by itself: several disks need a witness.
+  /// For an application that goes on without machines by itself. It needs a witness even in a shared folder,
+  /// which is then the last candidate.
   bool is_required = false;
   /// For an application that never goes on without its first machine, whose disk then vouches for the rest.
   bool trusts_first_machine = false;

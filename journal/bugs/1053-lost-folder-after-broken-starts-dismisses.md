@@ -10,4 +10,6 @@ At each `resume` the first exits with status 3: "the other machines have gone on
 **Attempt.** No fix was built. The rebooted machine could count the epochs that its machine file has joined. But that count also decides whom a member dismisses, and a copy inherits it from its original.
 A mistake there could let a replaced machine take saved steps back, so the change needs the simulated histories to model joined epochs first.
 
-**Test.** `one_that_has_lost_its_folder_after_broken_starts_dismisses_no_rebooted_machine` in `tests/cli/test_replaced_machines.py` is the expected failure. It also checks the way to go on.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A machine has no memory beyond its folder, so an empty one dismisses nobody.
+
+**Test.** `one_that_has_lost_its_folder_after_broken_starts_dismisses_nobody` in `tests/cli/test_replaced_machines.py`.

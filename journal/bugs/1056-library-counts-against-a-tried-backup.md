@@ -9,4 +9,6 @@ With a new secret, it goes on from the right step.
 
 **Attempt.** Not tried. The rule of `set_aside_trials` would have to move to `base/rivals`, and the library's standings would have to be taken against the originals' epoch.
 
-**Test.** `NewSecret.IsNotDemandedForOneDiskOfThreeFromABackupThatWasTried` in `tests/simulation/sleepers` is the expected failure.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). `run()` asks for no new secret any more.
+
+**Test.** `Replacement.OfARackNeedsNoWord` in `tests/simulation/sleepers`.

@@ -9,4 +9,6 @@ The machine also keeps it if it joins others that wait, or if the intact folders
 
 **Attempt.** Judging a latecomer by the epoch in the terms took their options from ordinary copies too ([1130](1130-a-copied-folder-loses-its-own-options.md)), and was undone. The other two cases were not tried.
 
-**Tests.** The expected failures are `a_branch_drops_the_options_of_the_trial_too` and `so_does_a_restored_machine_that_joins_waiting_ones` in `tests/cli/test_tried_backups.py`.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A backup is tried by a branch, which leaves it as it was. One that is resumed becomes the run, so its options are rightly the run's.
+
+**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/test_replaced_machines.py`.

@@ -10,4 +10,6 @@ a `resume` command. That command goes on, and no step is lost. With the old list
 **Weighed, not tried.** A missing note of the list could count as no objection. But then a machine that has since worked in another folder, under its old list, would vouch for the outdated one.
 That could take saved steps back, which is worse than this exit.
 
-**Test.** `nor_does_a_pause_in_a_start_with_a_longer_list` in `tests/cli/test_cut_off_witness.py` is a strict expected failure.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). No disk has to vouch any more.
+
+**Test.** `nor_does_a_pause_in_a_start_with_a_longer_list` in `tests/cli/test_cut_off_witness.py`.

@@ -10,4 +10,6 @@ Once they are resumed, which may take two tries, the run goes on from its last s
 
 **Weighed, not tried.** A waiting machine could ignore the later epoch of a copy that has saved less. But that epoch is also how a replaced machine learns of its successor, and a mistake there takes saved steps back.
 
-**Test.** `waiting_machines_stay_if_that_trial_is_younger_than_their_start` in `tests/cli/test_tried_backups.py` is a strict expected failure.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A backup is tried by a branch, which gives it no later epoch. One that is resumed takes the witness over, so the waiting machines rightly leave.
+
+**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/test_replaced_machines.py`.

@@ -8,4 +8,6 @@
 
 **Weighed, not tried.** The intake on entry could keep the folder's options. But it must take those of a gathered folder that has truly gone on, and the folder stores nothing that tells the two cases apart.
 
-**Test.** `it_drops_them_too_if_it_is_killed_after_the_intake_and_resumed` in `tests/cli/test_tried_backups.py` is a strict expected failure. It passes if the gathered folder is removed before the second start.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A start takes in no folder any more; `spikemux gather` does that beforehand.
+
+**Test.** `an_intake_that_fails_is_repeated` in `tests/cli/test_gather.py`.

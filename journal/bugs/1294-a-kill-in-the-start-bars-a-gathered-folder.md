@@ -11,4 +11,6 @@ But `newest_epoch` leaves gathered folders out, and so is the backup's. The orde
 
 **Weighed, not tried.** The comparison could count the epochs of gathered folders. But `missed` is also what keeps a replaced machine from taking saved steps back, and a gathered trial's epoch can be later than the run's ([1255](1255-a-late-trial-ends-the-waiting-machines.md)).
 
-**Test.** `a_shared_new_disk_keeps_its_gathered_steps_if_a_machine_is_killed_in_the_start` in `tests/cli/test_tried_backups.py` is a strict expected failure. It passes without the kill.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A start takes in no folder any more; `spikemux gather` does that beforehand.
+
+**Test.** `an_intake_that_fails_is_repeated` in `tests/cli/test_gather.py`.

@@ -1,11 +1,11 @@
 # Bug 1312: an emptied `/dev/shm` counts as a reboot
 
-**Open.** Found in 0.8.2 by a model that had not written the code.
+Found in 0.8.2 by a model that had not written the code.
 
 **How it shows.** One of two machines loses its folder, and `/dev/shm` is emptied, as Slurm's tmpfs plugin and systemd's `RemoveIPC` do. `resume` then asks for a new secret, although no machine was replaced. No saved step is lost.
 
 **Cause.** That of [925](925-lost-folder-needs-a-new-secret.md): only a note in `/dev/shm` tells a machine from its successor.
 
-**No fix yet.** [The witness](../witness.md) makes new secrets needless, and the bug goes when they are removed.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). Nothing is kept in `/dev/shm` any more.
 
-**Test.** `test_a_lost_rack_needs_no_new_secret_after_its_reboot` in `tests/cli/test_replaced_machines.py` is expected to fail. Its reboot removes just those notes.
+**Test.** `a_lost_rack_needs_no_word` in `tests/cli/test_replaced_machines.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** [The machines' memory](../replaced-machines.md#the-same-machines) shows that none was replaced. That costs one more note in `/dev/shm` for each machine.
 
-**What remains open.** If half of the disks are lost, and one of their machines has also rebooted or was replaced, the run still asks for a new secret. With that, it goes on from the saved step.
+**What remained open in 0.8.2.** If half of the disks are lost, and one of their machines has also rebooted or was replaced, the run still asks for a new secret. With that, it goes on from the saved step.
 The scripts of bugs 513, 515 and 516 lose a rack in this way, and give no new secret, so they fail as written. The first `resume` of a run of 0.8.0 asks too, since that noted no meetings.
 
 **Why.** A rebooted machine with an empty disk has nothing that a successor lacks. Suppose that either half could take in such machines unasked. The second rack is replaced, and the first saves further steps with its successors.
@@ -20,5 +20,6 @@ Then the first rack loses its disks and reboots, and the old second rack comes b
 - A list that keeps the other half would need a new secret, which it does not today.
 - Runs of 0.8.1 may have gone on with that other half under the same secret. The half that they left out could then take their steps back, unless each meeting stored which rule it was held under.
 
-**Tests.** `machines_that_have_only_lost_their_folders_need_no_new_secret` in `tests/cli/test_replaced_machines.py`. Those after it show that a replaced machine gains nothing.
-`a_lost_rack_needs_no_new_secret_after_its_reboot` is the expected failure. It also checks that no saved step is lost with the new secret.
+**Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). No command asks for a new secret any more.
+
+**Test.** `a_lost_rack_needs_no_word` in `tests/cli/test_replaced_machines.py`.

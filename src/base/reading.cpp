@@ -89,17 +89,6 @@ Inode::Inode(const Descriptor& file, const Path& name) {
   take(status, *this);
 }
 
-Birth birth_of(const Path& path) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    if (errno == ENOENT || errno == ENOTDIR || errno == EPERM)
-      return {};  // An old container forbids the call.
-    throw ReadFailure("examine", path, errno);
-  }
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return {status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
-}
-
 Descriptor hold_open(const Path& path) {
   Descriptor held(::open(path.c_str(), O_PATH | O_CLOEXEC));
   if (!held && !shows_absence(errno)) throw ReadFailure("open", path, errno);

@@ -71,14 +71,6 @@ struct Inode {
     return number != 0 && number == other.number && device == other.device;
   }
 };
-/// What no copy has in common with its original. Each is 0 if there is no such name, or the system does not
-/// tell.
-struct Birth {
-  std::uint64_t inode = 0;
-  std::uint64_t seconds = 0;
-  std::uint64_t nanoseconds = 0;
-};
-Birth birth_of(const Path& path);
 
 /// Keeps any new file or folder from getting that one's Inode. Closed if there is none.
 Descriptor hold_open(const Path& path);

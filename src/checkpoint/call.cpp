@@ -44,7 +44,6 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"memories of their machines", options.witness.memory != nullptr ? 1U : 0U},
           {"needs for a witness", options.witness.is_required ? 1U : 0U},
           {"trust in the first machine", options.witness.trusts_first_machine ? 1U : 0U},
-          {"demands for a new secret", options.demands_new_secret ? 1U : 0U},
           {"uses of a disk budget", options.disk_budget ? 1U : 0U},
           {"ids", options.id},
           {"origins", stored_digest(0, origin)}};

@@ -49,7 +49,6 @@ class Runner {
     recovery_.may_recompute = options.may_recompute;
     recovery_.accepts_lost_steps = options.accepts_lost_steps;
     recovery_.needs_final_state = options.needs_final_state;
-    recovery_.demands_new_secret = options.demands_new_secret;
     recovery_.checkpoints = options.checkpoints;
     recovery_.reported = mark_of_earlier_call();
   }
@@ -97,6 +96,7 @@ class Runner {
     recovery_.reported.epoch = context.epoch;
     recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.
     witness_.on_recovered();
+    observer_.on_disks(context.sites.count());
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_, budget_).run();
     call_.end();
@@ -151,7 +151,6 @@ class Runner {
             communicator_.machines(),
             origin,
             options_.label,
-            options_.witness.memory,
             options_.id};
   }
 

@@ -11,6 +11,7 @@
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/run_files.hpp"
 #include "launch/start/members/task_environment.hpp"
 #include "launch/status/console.hpp"
@@ -182,6 +183,20 @@ class CommandLine {
       for (const launch::ConsentFlag& flag : launch::consent_flags)
         each->add_flag(flag.name, request_.consent.*flag.is_given, flag.help);
     }
+
+    CLI::App& gather = add_command("gather", "Bring the saved state of other machines' folders into one",
+                                   [](const Arguments& arguments) {
+                                     launch::gather_folders(arguments.request.folder, arguments.other_folders,
+                                                            arguments.request.consent.lost_steps);
+                                     return launch::exit_finished;
+                                   });
+    add_folder(gather);
+    gather
+        .add_option("OTHERS", arguments_.other_folders, "Other folders of that run, which stay as they are")
+        ->type_name("")
+        ->required();
+    gather.add_flag("--accept-lost-steps", request_.consent.lost_steps,
+                    "Do without files that cannot be read");
 
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",

@@ -14,6 +14,7 @@ struct Arguments {
   launch::Request request;
   launch::CrewOptions crew;
   Path second_folder;
+  std::vector<Path> other_folders;
   Path output;
   sim::SpikeFormat format = sim::SpikeFormat::text;
   sim::SpikeFilter filter;

@@ -10,7 +10,6 @@
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/parting_edit.hpp"
-#include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/run_files.hpp"
 #include "launch/rank/saved_changes.hpp"
 #include "launch/status/console.hpp"
@@ -126,7 +125,6 @@ int plot(const Arguments& arguments) {
 int weights(const Arguments& arguments) {
   const Path& folder = folder_to_export(arguments);
   launch::allow_many_descriptors();  // for the checkpoint's parts
-  launch::take_in_for_reading(folder, launch::Needed::state);
   const launch::Manifest manifest = manifest_for_wiring(folder);
   const Step reached = manifest.has_changes() ? launch::require_change_log(folder, manifest) : 0;
   const launch::ReadModel stored = launch::read_model_copy(folder, manifest);

@@ -9,7 +9,6 @@
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
-#include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
@@ -66,7 +65,6 @@ void require_same_run(const Path& folder, const launch::Manifest& first) {
 Recorded::Recorded(const Path& folder) : folder_(folder) {
   launch::require_target(folder / "record");
   require_run(folder);
-  launch::mention_later_subfolder(folder);
   // Readers take the time grid and the populations from the model file.
   const launch::Manifest manifest = launch::readable_manifest(folder).value_or(launch::Manifest());
   launch::require_intact(folder, manifest.files, {"model.toml"});

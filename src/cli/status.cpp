@@ -7,7 +7,6 @@
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
-#include "launch/folder/guards/intake.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
@@ -22,13 +21,7 @@ launch::RunStatus status_of(const Path& folder) {
   if (starting && !launch::has_manifest(folder) && launch::read_process_statuses(folder).empty())
     return {.state = *starting, .waiting_for = {}, .pids = {}, .evicted = {}};
   launch::RunStatus run = launch::read_run_status(folder);
-  if (has_ended(run.state)) {
-    if (const std::optional<Path> later = launch::mention_later_subfolder(folder)) {
-      const launch::RunStatus theirs = launch::read_run_status(*later);
-      if (has_ended(theirs.state)) run = theirs;
-    }
-    run.state = starting.value_or(run.state);
-  }
+  if (has_ended(run.state)) run.state = starting.value_or(run.state);
   return run;
 }
 

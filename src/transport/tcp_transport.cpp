@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include "base/secrets.hpp"
 #include "transport/connector.hpp"
 #include "transport/datagrams.hpp"
 #include "transport/message.hpp"
@@ -61,7 +60,6 @@ class TcpTransport final : public Transport, LinkOwner {
   const char* name() const override {
     return options_.shared_memory && options_.machines.count() == 1 ? "shared_memory" : "tcp";
   }
-  std::optional<Digest> trace_of_secret() const override { return few_bits_of(options_.secret); }
 
   void send(Rank to, std::span<const ByteView> parts) override {
     const std::size_t size = checked_size(*this, to, parts);

@@ -29,9 +29,9 @@ endmacro()
 # These mostly wait, or start the program hundreds of times. The threads and messages that they use are also those of
 # test_hosts.py, test_members.py and test_evictions.py.
 if(SPIKEMUX_SANITIZE)
-  leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script leftover_folders majorities
+  leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script majorities
             old_disks one_disk rejoining replaced_machines restarted_leader rivals starved_ranks upgraded_clusters)
-  leave_out(barred_secrets cut_links job_faults job_mounts launchers second_faults)
+  leave_out(cut_links job_faults job_mounts launchers second_faults)
 endif()
 if(SPIKEMUX_SANITIZE)
   leave_out(quotas room_for_slices)  # millions of synapses

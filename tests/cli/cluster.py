@@ -57,13 +57,6 @@ class Cluster:
         (lab.path / "secret").write_text("the secret of this test\n")
         self.secret = "secret"
 
-    def renew_secret(self):
-        """As the user must who replaces half of the disks or more."""
-        self.secret = f"secret-{len([*self.lab.path.glob('secret*')])}"
-        (self.lab.path / self.secret).touch(0o600)
-        (self.lab.path / self.secret).write_text(f"the {self.secret} of this test\n")
-        return self
-
     def only(self, machines):
         """The same machines and folders, with a shorter list."""
         part = copy.copy(self)

@@ -18,8 +18,8 @@ from witnesses import copy_records
 
 READS = ("open", "stat", "read", "list")
 RESULTS = ("state", "last_step", "record_digest", "sample_digest", "weights_digest", "earlier_results")
-# Ids, inodes, epochs, and what a command adds when it is given again.
-OF_EACH_TRY = {"run", "checksum", "revision", "folder", "joined", "meetings", "earlier", "used_secrets"}
+# Ids, epochs, and what a command adds when it is given again.
+OF_EACH_TRY = {"run", "checksum", "revision", "begun"}
 
 
 class Sweep:

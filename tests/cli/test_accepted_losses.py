@@ -4,7 +4,7 @@ import signal
 
 from gates import needs_gates
 from lab import ENDLESS, MODEL, send, until
-from test_intake import spoil_sectors
+from test_gather import spoil_sectors
 
 
 @needs_gates

@@ -38,7 +38,6 @@ def test_a_log_that_may_be_in_memory_only_is_written_anew_before_a_save(lab, clu
 
 def test_a_log_that_ends_before_another_machines_checkpoint_is_refused_and_kept(lab, cluster):
     shutil.rmtree(lab.path / "run")
-    cluster.renew_secret()
     log = lab.path / "disk1/model/changes.log"
     whole = log.read_bytes()
     log.write_bytes(damaged := whole.replace(b"-56.0", b"-57.0", 1))

@@ -12,7 +12,7 @@ from witnesses import WITNESS_ONLY_HERE, resume_elsewhere
 
 
 @pytest.mark.parametrize("has_a_folder", [True, False])
-def test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list(lab, has_a_folder):
+def test_a_machine_that_froze_in_its_start_catches_up_with_a_shorter_list(lab, has_a_folder):
     cluster = Cluster(lab, 3)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0, 0]
     if not has_a_folder:
@@ -22,25 +22,9 @@ def test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list(lab, has_a_
     signal_all(sleeper, signal.SIGSTOP)
     cluster.only([1, 2]).resume_until(300)
     signal_all(sleeper, signal.SIGCONT)
-    runs = [cluster.resume(each) for each in (1, 2)]
-    assert sleeper.end() == 3 and "later command" in sleeper.log
-    assert ends([cluster.resume(0), *runs]) == [0, 0, 0] and lab.report()["last_step"] == 3000
-
-
-def test_a_machine_that_froze_in_its_start_has_missed_the_others_time_alone(lab):
-    cluster = Cluster(lab, 2)
-    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
-    sleeper = cluster.run(0, "--resume", "--duration", 400)
-    sleeper.when_logged("waiting for")
-    signal_all(sleeper, signal.SIGSTOP)
-    lab.call("resume", "disk1", "--hosts", "localhost", "--duration", 300)
-    signal_all(sleeper, signal.SIGCONT)
-    other = cluster.resume(1)
-    assert sleeper.end() == 3 and "later command" in sleeper.log
-    other.stop()
-    cluster.renew_secret()
-    assert ends([cluster.resume(each) for each in cluster.all]) == [0, 0]
-    assert lab.report()["last_step"] == 3000
+    assert ends([sleeper, *(cluster.resume(each) for each in (1, 2))]) == [0, 0, 0]
+    assert (lab.report()["first_step"], lab.report()["last_step"]) == (3000, 4000)
+    lab.check()
 
 
 @pytest.mark.parametrize("options", [(), ("--duration", 150)])
@@ -68,13 +52,12 @@ def test_a_new_first_machine_that_waits_with_the_others_options_is_not_dismissed
     lab.check()
 
 
-def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
+def test_an_evicted_machine_with_a_later_epoch_does_not_keep_the_others_from_evicting(lab):
     cluster = Cluster(lab, 5)
     first, pair = cluster.only([0, 1, 2, 3]), cluster.only([3, 4])
     runs = first.start_endless(4, *EVICT, *WITNESS_ONLY_HERE)
     signal_all(runs[3], signal.SIGKILL)
     runs[0].when_logged("going on from")
-    pair.renew_secret()
     aside = resume_elsewhere(pair, "--processes", 2, "--accept-lost-steps")
     until(lambda: (status := lab.status("disk4")) and status["state"] == "running", "the pair to run")
     pair.stop(aside)

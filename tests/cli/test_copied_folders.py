@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from cluster import Cluster, kill_all
+from cluster import Cluster
 from lab import ENDLESS, MODEL, send, until
 from trees import snapshot
 from witnesses import LOST_STEPS, expect_kept_steps, resume_all
@@ -133,44 +133,3 @@ def test_an_older_backup_that_is_put_back_shortens_no_run(lab, machines, lost):
     commands = resume_all(cluster, *[LOST_STEPS] * (lost and has_witness))
     assert [each.end() for each in commands] == [0] * machines and lab.report()["last_step"] == 900
     lab.check()
-
-
-@pytest.mark.parametrize("restored", [0, 2])
-@pytest.mark.parametrize("tried", ["first", "last"])
-def test_one_disk_from_a_tried_backup_shortens_no_run(lab, restored, tried):
-    cluster = Cluster(lab, 3)
-    cluster.stop(cluster.start_endless(3))
-    backup = cluster.only(cluster.all)
-    backup.folders = [f"backup-{folder}" for folder in cluster.folders]
-    for folder in cluster.folders:
-        back_up(lab, folder)
-    end_of_trial = lab.status()["last_saved_step"] + 10
-
-    def go_on(*options):
-        runs = resume_all(cluster, *options)
-        for run in runs:
-            run.when_running()
-            run.when_saved_again()
-        cluster.stop(runs)
-
-    if tried == "last":
-        go_on()
-    backup.resume_until(end_of_trial / 10, LOST_STEPS)
-    if tried == "first":
-        go_on(LOST_STEPS)  # Those of the trial.
-    shutil.rmtree(lab.path / cluster.folders[restored])
-    shutil.copytree(lab.path / backup.folders[restored], lab.path / cluster.folders[restored])
-    go_on()
-    cluster.finish()
-
-
-def test_a_refusal_says_that_copies_do_not_stand_for_a_majority(lab):
-    cluster = Cluster(lab, 3)
-    kill_all(cluster.start_endless(3, "--evict-after", 300))
-    for machine in (1, 2):
-        back_up(lab, cluster.folders[machine])
-        cluster.folders[machine] = f"backup-{cluster.folders[machine]}"
-    cluster.renew_secret()
-    runs = [cluster.resume(machine) for machine in cluster.all]
-    assert all(run.end() != 0 and "or copies stand in their place" in run.log for run in runs)
-    cluster.finish("--accept-lost-steps")

@@ -1,20 +1,17 @@
-"""A waiting machine goes on by itself only if a second disk vouches for it."""
+"""A waiting machine goes on by itself with those that come back, unless it was replaced."""
 
 import re
-import shlex
 import shutil
 import signal
 import time
 
 import pytest
 from cluster import Cluster, kill_all, signal_all
-from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import until
-from test_old_disks import put_back, reboot, take_snapshot
+from test_old_disks import put_back, take_snapshot
 
 NOTICED_PAUSE = 0.4
-LONG_PAUSE = 5.1
+GONE_ON = "gone on without these processes|as its witness"
 
 
 def begin(lab, disks, *options):
@@ -40,7 +37,7 @@ def waiting_resume(cluster, machine):
 
 def save_with_successors(lab, cluster):
     """The users of `run` work with new machines, out of the others' reach. Then all crash."""
-    elsewhere = Cluster(lab, len(cluster.all)).renew_secret()
+    elsewhere = Cluster(lab, len(cluster.all))
     elsewhere.folders = ["run" if folder == "run" else f"new-{folder}" for folder in cluster.folders]
     if "c" in cluster.folders:  # two empty disks would be one too many
         shutil.copytree(lab.path / "c", lab.path / "new-c")
@@ -55,7 +52,6 @@ def save_with_successors(lab, cluster):
     ("disks", "away", "fate"),
     [
         ("ab", "cut off", "lost"),
-        ("ab", "cut off", "backup"),
         ("ab", "cut off", "snapshot"),
         ("ab", "paused", "snapshot"),
         ("aab", "paused", "lost"),
@@ -64,8 +60,6 @@ def save_with_successors(lab, cluster):
         ("ababb", "cut off", "lost"),
         ("abc", "paused", "lost"),
         ("ab", "paused in its start", "lost"),
-        ("ab", "paused in its start", "backup"),
-        ("ab", "paused in its start after a reboot", "lost"),
         ("abb", "paused in its start", "snapshot"),
         ("abc", "paused in its start", "lost"),
     ],
@@ -76,15 +70,13 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
     replaced = [runs[machine] for machine in others]
     if "start" in away:
         cluster.stop(runs)
-        reboot(lab, cluster, others * ("reboot" in away))
         replaced = [waiting_resume(cluster, machine) for machine in others]
     for run in replaced * (away != "cut off"):
         signal_all(run, signal.SIGSTOP)
-    time.sleep(LONG_PAUSE if "c" in disks else NOTICED_PAUSE)
+    time.sleep(NOTICED_PAUSE)
     kill_all([runs[machine] for machine in users_of(cluster, "run")])
     take_snapshot(lab, "run")
     shutil.copytree(lab.path / "run", lab.path / "backup")
-    reboot(lab, cluster, users_of(cluster, "run") * (fate != "snapshot"))  # or their memory would tell
     elsewhere, saved = save_with_successors(lab, cluster)
     put_back(lab, "run") if fate == "snapshot" else shutil.rmtree(lab.path / "run")
     if fate == "backup":
@@ -95,38 +87,16 @@ def test_a_replaced_machine_takes_no_saved_step_back(lab, disks, away, fate):
         signal_all(run, signal.SIGCONT)
     until(lambda: any(run.process.poll() for run in replaced) or "going on" in again[0].log, "an outcome")
     assert not any("going on" in run.log for run in again)
-    assert any(run.process.poll() == 3 and "resume its successor" in run.log for run in replaced)
+    assert any(run.process.poll() and re.search(GONE_ON, run.log) for run in replaced)
     kill_all(again + replaced)
-    elsewhere.renew_secret().finish(at_least=saved)
-
-
-@needs_gates
-def test_a_machine_that_is_paused_with_the_terms_is_no_longer_the_operators_word(lab, monkeypatch):
-    gates = Gates(lab, monkeypatch)
-    cluster, runs = begin(lab, "ab")
-    cluster.stop(runs)
-    with gates.closed("read", "/b/model/edges") as reached:
-        first, replaced = cluster.resume(0), cluster.resume(1)
-        reached()
-        signal_all(replaced, signal.SIGSTOP)
-        kill_all([first])
-    time.sleep(NOTICED_PAUSE)
-    reboot(lab, cluster, [0])
-    elsewhere, saved = save_with_successors(lab, cluster)
-    shutil.rmtree(lab.path / "run")
-    with gates.closed("read", "/b/model/edges"):  # or it would start its ranks before it hears of the other
-        again = waiting_resume(cluster, 0)
-        signal_all(replaced, signal.SIGCONT)
-        until(lambda: replaced.process.poll() or "getting the model" in again.log, "an outcome")
-    assert replaced.process.poll() == 3 and "resume its successor" in replaced.log
-    kill_all([again])
-    elsewhere.renew_secret().finish(at_least=saved)
+    elsewhere.finish(at_least=saved)
 
 
 @pytest.mark.parametrize(
-    ("disks", "paused", "lost"), [("ab", 0, ""), ("ab", 1, ""), ("aa", 0, ""), ("abc", 0, "c")]
+    ("disks", "paused", "lost"),
+    [("ab", 0, ""), ("ab", 1, ""), ("aa", 0, ""), ("abc", 0, "c"), ("ab", 0, "b")],
 )
-def test_a_pause_in_the_start_needs_no_word_if_a_second_disk_vouches(lab, disks, paused, lost):
+def test_a_pause_in_the_start_needs_no_word(lab, disks, paused, lost):
     cluster, runs = begin(lab, disks)
     cluster.stop(runs)
     saved = lab.status()["last_saved_step"]
@@ -142,7 +112,6 @@ def test_a_pause_in_the_start_needs_no_word_if_a_second_disk_vouches(lab, disks,
     cluster.finish()
 
 
-@open_bug(1254, "no disk vouches under a list that its machine has not yet worked with")
 def test_nor_does_a_pause_in_a_start_with_a_longer_list(lab):
     cluster = Cluster(lab, 4)
     cluster.only(range(3)).run_until(30)
@@ -152,39 +121,16 @@ def test_nor_does_a_pause_in_a_start_with_a_longer_list(lab):
     time.sleep(2 * NOTICED_PAUSE)
     signal_all(early[1], signal.SIGCONT)
     cluster.resume(3, "--duration", 60)
-    status = early[1].end()
-    assert status == 0 or "no second disk vouches" in early[1].log
-    demand(status == 0)
-
-
-@pytest.mark.parametrize("fate", ["lost", "rebooted", "lost and rebooted"])
-def test_of_two_disks_the_printed_command_is_the_operators_word(lab, fate):
-    cluster, (first, waiting) = begin(lab, "ab")
-    first.crash()
-    saved = lab.status()["last_saved_step"]
-    if "rebooted" in fate:
-        reboot(lab, cluster, [0])
-    if "lost" in fate:
-        shutil.rmtree(lab.path / "run")
-    first = cluster.resume(0)
-    until(lambda: waiting.process.poll() or "going on from" in first.log, "an outcome")
-    assert waiting.process.poll() == 3 and "no second disk vouches" in waiting.log
-    _, *words = shlex.split(waiting.log.partition("to go on: ")[2], comments=True)
-    runs = [first, lab.start(*words, folder="b")]
-    if fate == "lost and rebooted":
-        assert all(run.end() == 2 and "needs a new secret" in run.log for run in runs)
-        cluster.renew_secret()
-        runs = [cluster.resume(machine) for machine in cluster.all]
-    assert first_step_of(runs[0]) >= saved
-    runs[0].when_saved_again()
-    cluster.stop(runs)
-    cluster.finish()
+    assert [run.end() for run in early] == [0] * 3
 
 
 @pytest.mark.parametrize(
     ("disks", "crashed", "is_lost"),
     [
         ("ab", [0], False),
+        ("ab", [0], True),
+        ("ab", [1], True),
+        ("abcd", [0, 1], True),
         ("aa", [1], False),
         ("aab", [0, 1], False),
         ("aab", [2], False),
@@ -194,13 +140,13 @@ def test_of_two_disks_the_printed_command_is_the_operators_word(lab, fate):
         ("abcdef", [3], True),
     ],
 )
-def test_a_crash_and_one_lost_disk_of_three_need_no_word(lab, disks, crashed, is_lost):
+def test_a_crash_and_lost_disks_need_no_word(lab, disks, crashed, is_lost):
     cluster, runs = begin(lab, disks)
     folder = cluster.folders[crashed[0]]
     saved = lab.status(folder)["last_saved_step"]
     kill_all([runs[machine] for machine in crashed])
-    if is_lost:
-        shutil.rmtree(lab.path / folder)
+    for each in {cluster.folders[machine] for machine in crashed} if is_lost else ():
+        shutil.rmtree(lab.path / each)
     for machine in crashed:
         runs[machine] = cluster.resume(machine)
     assert first_step_of(runs[crashed[0]]) >= saved
@@ -210,7 +156,6 @@ def test_a_crash_and_one_lost_disk_of_three_need_no_word(lab, disks, crashed, is
 
 
 def test_the_machines_of_one_disk_do_not_evict_the_only_other_disk_unasked(lab):
-    """They may all have been replaced, which only that disk knows."""
     cluster, (first, *replaced) = begin(lab, "abb", "--evict-after", 2, "--timeout", 12)
     for run in replaced:
         signal_all(run, signal.SIGSTOP)
@@ -222,22 +167,3 @@ def test_the_machines_of_one_disk_do_not_evict_the_only_other_disk_unasked(lab):
     assert "going on" not in replaced[0].log
     assert [run.end() for run in replaced] == [3, 3] and "to go on: " in replaced[0].log
     elsewhere.finish("--timeout", 300, at_least=saved)
-
-
-@pytest.mark.parametrize("others", ["replaced", "left out"])
-def test_a_machine_that_has_lost_only_its_disk_knows_that_two_others_are_behind(lab, others):
-    cluster, (first, *cut_off) = begin(lab, "abc")
-    kill_all([first])
-    if others == "replaced":
-        save_with_successors(lab, cluster)
-    else:
-        shorter = Cluster(lab, 2).renew_secret()
-        shorter.folders = ["run", "new"]
-        runs = [shorter.resume(machine, "--accept-lost-steps") for machine in shorter.all]
-        runs[1].when_saved_again()
-        kill_all(runs)
-    shutil.rmtree(lab.path / "run")
-    again = cluster.resume(0)
-    until(lambda: any(run.process.poll() for run in cut_off) or "getting the" in again.log, "an outcome")
-    assert "getting the" not in again.log
-    assert any(run.process.poll() == 3 and "have gone on without this one" in run.log for run in cut_off)

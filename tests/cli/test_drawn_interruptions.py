@@ -33,8 +33,6 @@ class Job:
             if len(set(self.cluster.folders)) > 1 and draw.random() < 0.5:
                 print("loses", lost := draw.choice(self.cluster.folders))
                 shutil.rmtree(lab.path / lost)
-                if len(self.cluster.all) == 2:
-                    self.cluster.renew_secret()
 
     def draw_options(self, duration):
         options = ("--duration", duration, "--processes", self.draw.choice([3, 4]), "--threads", 1)

@@ -29,8 +29,6 @@ def test_machines_may_share_folders_in_any_groups(lab, draw):
         assert lab.report(cluster.folders[0])["first_step"] == first_step
         lab.check(cluster.folders[0])
         lose_a_disk(lab, draw, cluster.folders)
-        if len(set(cluster.folders)) == 2:
-            cluster.renew_secret()
         draw.shuffle(cluster.folders)
 
 

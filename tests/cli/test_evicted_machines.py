@@ -38,7 +38,7 @@ def test_the_other_rack_may_still_be_lost(lab):
     cluster.stop(runs[:3])
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)
-    cluster.renew_secret().finish()
+    cluster.finish()
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -55,7 +55,7 @@ def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is
         ports[2] = cluster.ports[2]
     if is_copy:
         shutil.copytree(lab.path / "disk2", lab.path / "other2")
-        resume_elsewhere(other.renew_secret(), "--accept-lost-steps")
+        resume_elsewhere(other, "--accept-lost-steps")
     else:
         for each in other.all:
             other.run(each, *ENDLESS)
@@ -131,7 +131,7 @@ def test_one_that_froze_at_its_start_leaves_the_report_of_a_run_without_saves(la
     options = ("--duration", 50, "--checkpoint-every", "never", *EVICT)
     runs = [cluster.run(each, *options) for each in (0, 1)]
     gates = Gates(lab, monkeypatch)
-    with gates.closed("write", "spikemux-vote-*-2-", passes=1) as reached:  # the note of its rank
+    with gates.closed("pread", "run/record/saved") as reached:  # as its rank begins to simulate
         sleeper = cluster.run(2, *options, "--timeout", 10)
         monkeypatch.delenv("LD_PRELOAD")
         reached()

@@ -1,10 +1,11 @@
-"""--evict-after, and resuming without a machine: the majority goes on from the copies."""
+"""--evict-after, and resuming without a machine: the others go on from the copies."""
 
+import re
 import shutil
 import signal
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, signal_all
 from lab import Command, Lab, send
 
 EVICT = ("--evict-after", 2)
@@ -71,16 +72,42 @@ def test_a_machine_whose_ranks_hang_is_evicted(lab: Lab) -> None:
     finish(lab, cluster, [1, 2])
 
 
-def test_half_of_the_machines_never_go_on(lab: Lab) -> None:
-    cluster = Cluster(lab, 4)
-    runs = cluster.start_endless(4, "--evict-after", 1, "--timeout", 1)
-    for lost in (1, 3):
+@pytest.mark.parametrize("shared_folder", [False, True])
+@pytest.mark.parametrize("lost", [(0, 1), (2, 3)])
+def test_one_rack_goes_on_without_the_other_which_then_cannot(lab: Lab, lost, shared_folder: bool) -> None:
+    cluster = Cluster(lab, 4, shared_folder)
+    runs = cluster.start_endless(4, *EVICT, "--timeout", 20)
+    staying = [each for each in cluster.all if each not in lost]
+    saved = runs[staying[0]].status()["last_saved_step"]
+    for each in lost:
+        pause(runs[each])
+    runs[staying[0]].when_logged("spikemux: going on without")
+    runs[staying[0]].when_saved_again()
+    assert int(re.findall(r"going on from step (\d+)", runs[staying[0]].log)[0]) >= saved
+    cluster.stop([runs[each] for each in staying])
+    for each in lost:
+        signal_all(runs[each], signal.SIGCONT)
+    for each in lost:
+        assert runs[each].end() == 3 and "going on" not in runs[each].log
+        assert "has gone on without these processes" in runs[each].log
+    cluster.finish("--timeout", 300, at_least=lab.status(cluster.folders[staying[0]])["last_saved_step"])
+
+
+def test_a_half_that_lacks_some_state_waits_for_the_other(lab: Lab) -> None:
+    cluster = Cluster(lab, 6)
+    runs = cluster.start_endless(6, *EVICT)
+    holders = (1, 4, 5)  # of machine 1's part
+    for lost in holders:
         pause(runs[lost])
-    assert [runs[0].end(), runs[2].end()] == [3, 3]
+    runs[0].when_logged("cannot give up on")
+    assert "cannot be loaded without the machines" in runs[0].log
+    for lost in holders:
+        signal_all(runs[lost], signal.SIGCONT)
+    runs[0].when_logged("going on from")
+    runs[0].when_saved_again()
+    cluster.stop(runs)
     assert not any("going on without" in run.log for run in runs)
-    for lost in (1, 3):
-        runs[lost].crash()
-    cluster.finish("--evict-after", "never", "--timeout", 300)
+    cluster.finish()
 
 
 def test_no_saved_step_is_given_up_when_all_copies_are_missing(lab: Lab) -> None:
@@ -116,7 +143,6 @@ def test_two_holders_of_a_part_may_leave_after_an_eviction(lab: Lab) -> None:
     saved = lab.report()["last_saved_step"]
     copy = min(lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state"))
     holder = cluster.folders.index(copy.parents[2].name)
-    cluster.renew_secret()  # to take the evicted one back
     finish(lab, cluster, [each for each in cluster.all if each not in (1, holder)])
     assert lab.report()["first_step"] == saved
 
@@ -132,7 +158,6 @@ def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: 
     copy, other = sorted(lab.path.glob(f"*/checkpoints/step{saved:010}-*/copy1.state"))
     holder, third = (cluster.folders.index(each.parents[2].name) for each in (copy, other))
     fewer = Cluster(lab, 3)
-    fewer.renew_secret()
     fewer.folders = [folder for each, folder in enumerate(cluster.folders) if each not in (1, holder, third)]
     for _ in range(2):
         for run in [fewer.resume(each, *lab.soon("run")) for each in fewer.all]:
@@ -140,7 +165,7 @@ def test_a_list_that_loses_the_last_save_is_refused_also_after_an_eviction(lab: 
         assert f"{cluster.ports[1]} or 127.0.0.1:{cluster.ports[holder]};" in lab.commands[-3].log
         assert lab.status()["last_saved_step"] == saved
     if remedy == "copy":
-        shutil.copytree(copy.parents[2], lab.path / fewer.folders[2] / "left")
+        lab.call("gather", fewer.folders[2], copy.parents[2])
         finish(lab, fewer, [0, 1, 2])
         assert lab.report()["first_step"] == saved
     else:

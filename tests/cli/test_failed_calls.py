@@ -217,14 +217,6 @@ def test_a_refused_resume_removes_no_file_that_it_failed_to_read(lab):
     sweep.fail_each(".json", calls=["open"])
 
 
-def test_a_failed_read_hides_no_copied_folder(lab, disk):
-    three_machines(lab, plain)
-    (disk / "run1").rename(disk / "run0/copy")
-    resuming(lab, "disk/run0", "--hosts", "localhost").fail_each(
-        "copy/checkpoints", "copy/*.json", "copy/*.state", calls=["open"]
-    )
-
-
 @pytest.mark.parametrize("make", [twig, kept])
 def test_a_failed_read_gives_no_wrong_rates(lab, make):
     Sweep(lab, "stats", make(lab)).fail_each("run.json", "origin.toml", "recorded-before.toml", *LOG)

@@ -56,7 +56,6 @@ def test_an_old_disk_is_no_success(lab):
     last_step = lab.report()["last_step"]
     shutil.rmtree(lab.path / "run")
     (lab.path / "old").rename(lab.path / "run")
-    cluster.renew_secret()
     alone = cluster.resume(0, "--timeout", 0.5)
     assert alone.end() == 3 and "may have gone further" in alone.log
     assert [run.end() for run in [cluster.resume(each) for each in cluster.all]] == [0, 0]

@@ -191,12 +191,14 @@ def test_resume_remembers_the_hosts_and_can_drop_them(lab):
     runs = [lab.start("resume", folder, *duration) for folder in cluster.folders]
     assert [run.end() for run in runs] == [0, 0, 0]
 
-    (lab.path / "disk2").rename(lab.path / "disk1/from2")
+    lab.call("gather", "disk1", "disk2")
+    shutil.rmtree(lab.path / "disk2")
     Cluster(lab, 2).finish()
-    (lab.path / "disk1").rename(lab.path / "run/from1")
+    lab.call("gather", "run", "disk1")
+    shutil.rmtree(lab.path / "disk1")
     lab.finish("--hosts", "localhost")
     assert lab.report()["layout"]["hosts"] == 1
-    Cluster(lab, 4).renew_secret().finish()
+    Cluster(lab, 4).finish()
     assert lab.report()["layout"]["processes"] == 4
 
 

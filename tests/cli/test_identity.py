@@ -135,12 +135,11 @@ def test_a_leavers_later_state_counts_beside_an_old_disk(lab):
     folders = warm_up(cluster)
     shutil.copytree(lab.path / folders[0], lab.path / "run")
     assert ends([lab.start("resume", folder, "--duration", 120) for folder in folders]) == [0, 0]
-    shutil.copytree(lab.path / folders[1], lab.path / "run/host1")
+    lab.call("gather", "run", folders[1])
     shutil.copytree(lab.path / "run", lab.path / "origin")
     lab.call("branch", "origin", "--out", "next", "--duration", 150, "--hosts", "localhost")
     lab.call("resume", "run", "--hosts", "localhost")
     assert lab.report()["first_step"] == lab.report()["last_step"] == lab.report("next")["first_step"] == 1200
-    shutil.rmtree(lab.path / "run/host1")
     lab.check()
     lab.check("next")
 
@@ -195,7 +194,6 @@ def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
     assert ends([branch(cluster, each, "warm", *later) for each in cluster.all]) == [0] * 3
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)
-    cluster.renew_secret()
     mistaken = branch(cluster, 0, "warm", *later, *RESTART, "--resume")
     runs = [cluster.resume(each, LOST_STEPS) for each in (1, 2)]
     assert mistaken.end() == 2
@@ -253,7 +251,6 @@ def test_a_new_machine_with_run_and_resume_keeps_the_stored_options(lab):
     assert ends([cluster.run(each, "--checkpoint-every", 70) for each in cluster.all]) == [0, 0]
     for lost in cluster.folders:
         shutil.rmtree(lab.path / lost)
-        cluster.renew_secret()
         assert ends([cluster.run(each, "--resume") for each in cluster.all]) == [0, 0]
         assert lab.report()["options"]["checkpoint-every"] == "70"
 
@@ -266,7 +263,6 @@ def test_a_branch_is_resumed_by_a_new_disk_after_its_origin_has_gone_on(lab):
     right = spikes(lab, "run")
     assert ends([lab.start("resume", origin, "--duration", 90) for origin in origins]) == [0, 0]
     shutil.rmtree(lab.path / "run")
-    cluster.renew_secret()
     assert ends([branch(cluster, each, origins[each], *words) for each in cluster.all]) == [0, 0]
     assert spikes(lab, "run") == right
 

@@ -1,6 +1,5 @@
 """What a folder remembers of its machines."""
 
-import json
 import os
 import shutil
 import subprocess
@@ -45,36 +44,6 @@ def test_a_subfolder_that_cannot_be_listed_is_passed_over(lab, name):
         0,
         0,
     ]
-
-
-@pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can list anything")
-def test_the_record_is_read_beside_a_leavers_that_cannot_be_listed(lab):
-    first, second = (lab.path / folder for folder in warm_up(Cluster(lab, 2)))
-    record = second.rename(first / "leaver") / "record"
-    record.chmod(0)
-    lab.callback(record.chmod, 0o700)
-    plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
-    reader = lab.start("spikes", first, through=plain)
-    assert (
-        reader.end() == 0
-        and "leaver/record" in reader.log
-        and lab.report(first)["spikes"] < reader.log.count("\n")
-    )
-
-
-@pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can list anything")
-def test_status_counts_a_subfolder_after_one_that_cannot_be_listed(lab):
-    lab.call("run", MODEL, "--out", "run", "--duration", 20)
-    old = shutil.copytree(lab.path / "run", lab.path / "old")
-    record = shutil.copytree(lab.path / "run", old / "a") / "record"
-    lab.call("resume", "run", "--duration", 40)
-    (lab.path / "run").rename(old / "b")
-    record.chmod(0)
-    lab.callback(record.chmod, 0o700)
-    plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
-    words = [*plain, PROGRAM, "status", old, "--json"]
-    status = subprocess.run(words, capture_output=True, timeout=600, check=True).stdout
-    assert json.loads(status)["last_saved_step"] == 400
 
 
 def test_each_machine_of_a_shared_folder_keeps_its_own_options(lab):

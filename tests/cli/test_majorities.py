@@ -1,4 +1,4 @@
-"""Who is evicted, and who goes on: a majority does, and leaves out nobody that it can reach."""
+"""Who is evicted, and who goes on: the others leave out nobody that they can reach."""
 
 import contextlib
 import os
@@ -30,12 +30,12 @@ def test_evict_after_outlives_the_first_folder(lab):
     cluster.finish()
 
 
-def test_half_of_the_machines_never_say_that_they_go_on(lab):
-    runs = Cluster(lab, 4).start_endless(4, *EVICT, "--timeout", 1)
+def test_too_few_machines_never_say_that_they_go_on(lab):
+    runs = Cluster(lab, 3).start_endless(3, *EVICT, "--timeout", 1)
     send([runs[1].pid], signal.SIGSTOP)  # it enters the next generation, and starts no ranks for it
-    runs[3].crash()
+    runs[2].crash()
     runs[0].when_logged("trying to go on without")
-    assert [runs[0].end(), runs[2].end()] == [3, 3]
+    assert runs[0].end() == 3
     assert not any("going on without" in run.log for run in runs)
 
 

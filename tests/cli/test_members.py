@@ -62,7 +62,6 @@ def test_a_woken_launcher_in_the_same_list_takes_no_extension_back(lab):
     assert stored_duration(lab, "run") == "200000000"
     assert sleeper.process.poll() == 3 and "a later command" in sleeper.log
     first.stop()
-    cluster.renew_secret()
     runs = [cluster.resume(machine) for machine in cluster.all]
     runs[1].when_saved_again()
     assert [stored_duration(lab, folder) for folder in cluster.folders] == ["200000000"] * 2
@@ -95,7 +94,6 @@ def test_a_launcher_of_another_run_is_no_member(lab):
     assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
     shutil.rmtree(lab.path / "disk1")
     other = Cluster(lab, 2)
-    other.secret = cluster.renew_secret().secret
     other.folders[0], other.ports_seen_by[0][1] = "other", cluster.ports[1]
     stranger = other.run(0, "--seed", 1)
     second = cluster.resume(1)
@@ -126,26 +124,6 @@ def test_a_launcher_that_missed_the_end_gives_way_to_the_next_command(lab, monke
     lab.check()
 
 
-def test_a_machine_that_stood_still_is_not_the_only_witness(lab):
-    """Its successor's steps are on a disk that is away, and on one that is lost."""
-    cluster = Cluster(lab, 2)
-    first, sleeper = cluster.start_endless(2)
-    signal_all(sleeper, signal.SIGSTOP)
-    first.crash()
-    shutil.rmtree(lab.path / "run")
-    time.sleep(1.5)
-    first = cluster.resume(0)
-    signal_all(sleeper, signal.SIGCONT)
-    until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
-    assert sleeper.process.poll() == 3 and "cannot tell whether it was replaced" in sleeper.log
-    first.stop()
-    cluster.renew_secret()
-    runs = [cluster.resume(machine) for machine in cluster.all]
-    runs[0].when_saved_again()
-    cluster.stop(runs)
-    cluster.finish()
-
-
 @pytest.mark.parametrize("order", [[0, 1, 2], [2, 0, 1]])
 def test_a_backup_from_before_a_change_of_the_list_throws_nobody_out(lab, order):
     cluster = Cluster(lab, 3)
@@ -165,59 +143,6 @@ def test_a_backup_from_before_a_change_of_the_list_throws_nobody_out(lab, order)
     until(lambda: runs[0].process.poll() or "going on from" in runs[2].log, "an outcome")
     assert runs[0].process.poll() is None
     cluster.stop(runs)
-
-
-def pause_after_a_crash(lab, seconds):
-    cluster = Cluster(lab, 2)
-    first, second = cluster.start_endless(2)
-    first.crash()
-    second.when_waiting_for([0])
-    signal_all(second, signal.SIGSTOP)
-    time.sleep(seconds)
-    signal_all(second, signal.SIGCONT)
-    return cluster, second
-
-
-def outcome_of_resuming_the_first(cluster, second):
-    first = cluster.resume(0)
-    until(lambda: second.process.poll() or "going on from" in first.log, "an outcome")
-    return first, second.process.poll()
-
-
-def test_a_short_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk(lab):
-    cluster, second = pause_after_a_crash(lab, 0.5)
-    first, status = outcome_of_resuming_the_first(cluster, second)
-    assert status is None
-    first.when_saved_again()
-    cluster.stop([first, second])
-    cluster.finish()
-
-
-def test_a_copied_disk_vouches_for_no_pause(lab):
-    cluster, second = pause_after_a_crash(lab, 0.5)
-    (lab.path / "run").rename(lab.path / "backup")
-    shutil.copytree(lab.path / "backup", lab.path / "run")
-    assert outcome_of_resuming_the_first(cluster, second)[1] == 3
-
-
-def test_a_disk_that_may_be_a_snapshot_vouches_for_no_long_pause(lab):
-    cluster, second = pause_after_a_crash(lab, 5.5)
-    assert outcome_of_resuming_the_first(cluster, second)[1] == 3
-
-
-def test_a_pause_that_the_other_machine_has_seen_through_is_forgotten(lab):
-    cluster = Cluster(lab, 2)
-    first, second = cluster.start_endless(2)
-    signal_all(second, signal.SIGSTOP)
-    time.sleep(1.5)
-    signal_all(second, signal.SIGCONT)
-    time.sleep(1)
-    second.when_saved_again()
-    first.crash()
-    runs = [cluster.resume(0), second]
-    runs[0].when_saved_again()
-    cluster.stop(runs)
-    cluster.finish()
 
 
 @needs_gates

@@ -1,4 +1,4 @@
-"""Machines that have joined, but have yet to learn of the last save, make no majority."""
+"""Machines that have joined, but have yet to learn of the last save, evict nobody."""
 
 import shutil
 import time
@@ -20,7 +20,7 @@ def after_the_loss_of_a_shared_disk(lab):
     cluster.folders[2] = "disk1"
     assert ends([cluster.run(each, "--duration", 100) for each in cluster.all]) == [0] * 3
     shutil.rmtree(lab.path / "disk1")
-    return cluster.renew_secret()
+    return cluster
 
 
 @needs_gates
@@ -32,9 +32,9 @@ def test_they_do_not_evict_the_only_one_that_has_it(lab, monkeypatch, prepare):
             cluster.resume(each, *ENDLESS, "--evict-after", 5, "--timeout", 1) for each in cluster.all
         ]
         reached()
-        time.sleep(1)  # in which they would store their votes
+        time.sleep(1)  # in which they have joined
         holder.crash()
     until(lambda: others[0].process.poll() or "without" in others[0].log, "an outcome")
     assert others[0].process.poll() == 3 and others[1].end() == 3
-    assert "counts only once it has simulated" in others[0].log
+    assert "has simulated since it was started" in others[0].log
     cluster.finish("--evict-after", "never", "--timeout", 300, at_least=1000)

@@ -18,7 +18,6 @@ def test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path(lab, fate):
     lab.call("run", MODEL, "--out", "other", "--duration", 60)
     assert ends([branch(cluster, each, warm[each], "--duration", 80) for each in cluster.all]) == [0, 0]
     shutil.rmtree(lab.path / "disk1")
-    cluster.renew_secret()
     assert ends([cluster.resume(each, "--duration", 90) for each in cluster.all]) == [0, 0]
     if fate == "removed":
         for folder in warm:
@@ -58,9 +57,7 @@ def test_an_old_folder_gives_no_old_weights_beside_a_later_one(lab, every):
     warm = warm_up(cluster)
     shutil.copytree(lab.path / warm[0], lab.path / "old")
     extend_without_the_last(cluster, warm, "--checkpoint-every", every)
-    for folder in warm[1:]:
-        shutil.copytree(lab.path / folder, lab.path / "old" / folder)
-    assert "gone on in old/warm1" in lab.call("spikes", "old").stderr
+    lab.call("gather", "old", *warm[1:])
     done = lab.call("weights", "old", "--synapse-type", "learning", expect=0 if every == "auto" else 2)
     if every == "auto":
         lab.call("run", MODEL, "--out", "right", "--duration", 80)
@@ -140,16 +137,18 @@ def test_a_branch_is_sure_of_a_step_that_any_disk_has_marked(lab, monkeypatch):
 def gather_in_an_old_folder(cluster, every):
     warm = warm_up(cluster)
     cluster.lab.call("resume", warm[1], "--hosts", "localhost", "--duration", 80, "--checkpoint-every", every)
-    shutil.move(cluster.lab.path / warm[1], cluster.lab.path / warm[0] / "leaver")
+    shutil.copytree(cluster.lab.path / warm[0], cluster.lab.path / "old")
+    cluster.lab.call("gather", warm[0], warm[1])
+    shutil.rmtree(cluster.lab.path / warm[1])
     return warm
 
 
 @pytest.mark.parametrize("other", ["no", "an old"])
-def test_a_branch_does_not_begin_before_the_unsaved_end_of_a_subfolder(lab, other):
+def test_a_branch_does_not_begin_before_the_unsaved_end_of_a_gathered_folder(lab, other):
     cluster = Cluster(lab, 2)
     warm = gather_in_an_old_folder(cluster, "never")
     if other == "an old":
-        shutil.copytree(lab.path / warm[0], lab.path / warm[1], ignore=shutil.ignore_patterns("leaver"))
+        (lab.path / "old").rename(lab.path / warm[1])
     refused = [branch(cluster, each, warm[each], "--duration", 100) for each in cluster.all]
     assert ends(refused) == [2, 2] and "without a checkpoint" in refused[0].log
 
@@ -161,10 +160,3 @@ def test_a_lost_run_json_does_not_hide_the_origins_later_step(lab):
     (lab.path / warm[0] / "run.json").unlink()
     refused = [branch(cluster, each, warm[each], "--duration", 100) for each in cluster.all]
     assert ends(refused) == [2, 2] and all("run.json.spare" in each.log for each in refused)
-
-
-def test_status_gives_the_saved_step_of_a_later_subfolder(lab):
-    warm = gather_in_an_old_folder(Cluster(lab, 2), "auto")
-    (lab.path / warm[0] / "report.json").unlink()  # as after a kill
-    status = lab.status(warm[0])
-    assert (status["state"], status["done_step"], status["last_saved_step"]) == ("finished", 800, 800)

@@ -109,7 +109,6 @@ def resume_on_six(lab, monkeypatch, machines, limited, factor, duration=240, clu
     cluster = cluster or Cluster(lab, 6)
     run_on(cluster.only(range(machines)), "8checkpoints", 150)
     set_quota(lab, monkeypatch, factor, "user-hard", cluster.folders[-limited:])
-    cluster.renew_secret()
     runs = [cluster.resume(each, "--duration", duration) for each in cluster.all]
     return [run.end() for run in runs], "".join(run.log for run in runs)
 

@@ -57,11 +57,11 @@ def test_a_merged_copy_gives_no_earlier_state_for_an_end_without_a_checkpoint(la
 
 def test_a_branch_takes_a_gathered_copy_in_for_a_damaged_file_of_the_record(lab):
     cluster = Cluster(lab, 2).run_until(90, "--checkpoint-every", 15)
-    shutil.copytree(lab.path / "disk1", lab.path / "run/other")
     segment = min(lab.path.glob("run/record/*.spikes"))
     stored = bytearray(segment.read_bytes())
     stored[len(stored) // 2] ^= 1
     segment.write_bytes(stored)
+    lab.call("gather", "run", "disk1")
     lab.call("branch", "run", "--out", "branch", "--duration", 105, *cluster.only([0]).host_options(0))
     lab.call("run", NETWORK, "--out", "straight", "--duration", 105)
     lab.call("compare", "branch", "straight")
@@ -116,5 +116,5 @@ def test_weights_take_a_gathered_copy_in_for_a_damaged_part(lab, every):
     for file in lab.path.glob(f"run/checkpoints/{states}/*.state"):
         stored = file.read_bytes()
         file.write_bytes(stored[:24] + b"x" * 200 + stored[224:])  # Its items, so that it still opens.
-    (lab.path / "other").rename(lab.path / "run/other")
+    lab.call("gather", "run", "other")
     assert weights() == expected

@@ -16,7 +16,7 @@ def test_a_finished_run_can_fall_back_on_its_refilled_disk_alone(lab, weights_ev
     cluster = Cluster(lab, 2).run_until(60, "--checkpoint-every", 6, "--weights-every", weights_every)
     older = sorted({int(each.name[4:14]) for each in lab.path.glob("run/checkpoints/step*")})[-2]
     shutil.rmtree(lab.path / lost)
-    cluster.renew_secret().resume_until(60, "--processes", processes)
+    cluster.resume_until(60, "--processes", processes)
     lab.call("resume", lost, "--hosts", "localhost")
     for file in (lab.path / lost).glob("checkpoints/step0000000600-*/*1.state"):
         os.truncate(file, 100)

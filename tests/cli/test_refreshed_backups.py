@@ -6,7 +6,7 @@ import shutil
 from cluster import Cluster
 from gates import needs_gates
 from lab import MODEL
-from test_intake import spoil_sectors
+from test_gather import spoil_sectors
 from witnesses import LOST_STEPS
 
 NEWEST = "run/checkpoints/step0000000600-*"
@@ -56,7 +56,7 @@ def test_the_loss_of_the_saved_step_is_told(lab):
 
 def test_machines_that_hold_the_saved_step_are_not_left_out_unasked(lab):
     cluster = Cluster(lab, 3).run_until(30)
-    trial = Cluster(lab, 3).renew_secret()
+    trial = Cluster(lab, 3)
     trial.folders = ["backup", "backup1", "backup2"]
     for machine in (1, 2):
         shutil.copytree(lab.path / cluster.folders[machine], lab.path / trial.folders[machine])

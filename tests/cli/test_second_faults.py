@@ -10,7 +10,6 @@ from gates import Gates, needs_gates
 from lab import until
 from test_cut_copies import CableBetween
 from test_cut_links import evicts, first_evicted, happens_within
-from test_old_disks import reboot
 
 
 @needs_gates
@@ -56,16 +55,6 @@ def test_a_first_machine_with_two_cut_links_is_evicted_although_another_is_dead(
     assert runs[2].when_saved_again()["evicted"] == [0, 1]
 
 
-def test_rebooted_machines_make_no_majority(lab):
-    cluster = Cluster(lab, 4)
-    runs = cluster.start_endless(4, "--evict-after", 3, "--timeout", 15)
-    kill_all(runs[2:])
-    runs[2].end()
-    reboot(lab, cluster, [2])
-    cluster.resume(2)
-    assert runs[0].end() == 3 and not evicts(runs[0])
-
-
 def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
     cluster = Cluster(lab, 6)
     runs = cluster.start_endless(6, "--evict-after", 3, "--timeout", 20)
@@ -79,7 +68,7 @@ def test_five_machines_evict_the_sixth_although_two_were_restarted(lab):
     assert runs[0].when_saved_again()["evicted"] == [5]
 
 
-def test_a_refused_resume_does_not_cost_the_machine_its_vote(lab):
+def test_a_refused_resume_does_not_keep_the_next_from_evicting(lab):
     cluster = Cluster(lab, 3)
     runs = cluster.start_endless(3, "--evict-after", 3, "--timeout", 30)
     kill_all(runs[1:])

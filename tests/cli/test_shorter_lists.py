@@ -5,14 +5,13 @@ import shutil
 import pytest
 from cluster import Cluster, kill_all, with_shorter_list
 from test_identity import ends
-from test_old_disks import EVICT, reboot
+from test_old_disks import EVICT
 
 
 @pytest.mark.parametrize(("shared_folder", "lost"), [(False, 0), (False, 1), (True, 2)])
 def test_a_resume_that_lacks_a_machine_prints_the_shorter_list(lab, shared_folder, lost):
     cluster = Cluster(lab, 3, shared_folder)
     assert ends([cluster.run(each, *EVICT, "--processes", 5) for each in cluster.all]) == [0] * 3
-    reboot(lab, cluster, cluster.all)
     runs = [
         cluster.resume(each, "--duration", 300, "--timeout", 8 + 3 * each)
         for each in cluster.all
@@ -55,10 +54,9 @@ def test_two_of_three_rejoin_after_an_eviction_and_the_loss_of_their_disk(lab):
     kill_all(runs[1:])
     shutil.rmtree(lab.path / "disk1")
     back = [cluster.resume(each) for each in (1, 2)]
-    assert runs[0].end() == 3 and "no second disk vouches" in runs[0].log
-    kill_all(back)
-    first = with_shorter_list(runs[0], *lab.soon(), "--secret-file", cluster.renew_secret().secret)
-    assert ends([first, *(cluster.only([0, 1, 2]).resume(each) for each in (1, 2))]) == [0] * 3
+    back[0].when_logged("going on from")
+    cluster.stop([runs[0], *back])
+    cluster.only([0, 1, 2]).finish()
     assert lab.report()["first_step"] >= saved
     lab.check()
 

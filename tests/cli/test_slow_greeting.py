@@ -6,7 +6,6 @@ import time
 from cluster import Cluster, signal_all
 from gates import Gates, needs_gates
 from lab import until
-from test_old_disks import reboot
 
 
 @needs_gates
@@ -31,7 +30,6 @@ def test_a_machine_with_a_slow_disk_takes_one_back_that_has_rebooted(lab, monkey
     cluster = Cluster(lab, 3)
     first, second, _ = cluster.start_endless(3)
     second.crash()
-    reboot(lab, cluster, [1])
     with gates.closed("sync", "/run/"):
         cluster.resume(1)
         cluster.when_listening([1])

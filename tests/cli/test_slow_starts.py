@@ -9,7 +9,6 @@ import pytest
 from cluster import Cable, Cluster
 from gates import Gates, needs_gates
 from lab import ENDLESS, MOCKS, MODEL, send, until
-from test_old_disks import reboot
 
 
 def finished_cluster(lab, machines):
@@ -150,7 +149,6 @@ def test_a_rebooted_machine_that_comes_late_is_not_dismissed_by_the_others_first
     cable.zero_to_one.clear()
     early = cluster.resume(1, "--duration", 300)
     early.when_logged("waiting for")
-    reboot(lab, cluster, [0])
     late = cluster.resume(0, "--duration", 300)
     late.when_logged("waiting for")
     cable.zero_to_one.set()

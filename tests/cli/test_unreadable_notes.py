@@ -3,9 +3,9 @@
 import shutil
 
 import pytest
-from cluster import Cluster, kill_all
+from cluster import Cluster
 from gates import needs_gates
-from test_intake import ALONE, goes_on_from_the_saved_step, spoil_sectors
+from test_gather import goes_on_from_the_saved_step, spoil_sectors
 
 pytestmark = needs_gates
 EVICTING = ("--evict-after", 60)
@@ -14,11 +14,6 @@ EVICTING = ("--evict-after", 60)
 def spoil(lab, monkeypatch, name):
     lab.enter_context((lab.path / name).open())  # or a new file may get its inode
     spoil_sectors(lab, monkeypatch, [lab.path / name])
-
-
-def gather(lab):
-    for folder in ("disk1", "disk2"):
-        shutil.move(lab.path / folder, lab.path / "run")
 
 
 @pytest.mark.parametrize("name", ["report.json", "machine-2.json"])
@@ -31,12 +26,12 @@ def test_all_machines_go_on(lab, monkeypatch, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["report.json", "machine-0.json", "disk2/report.json", "disk2/machine-2.json"]
+    "name", ["run/report.json", "run/machine-0.json", "disk2/report.json", "disk2/machine-2.json"]
 )
 def test_a_gathered_folder_goes_on(lab, monkeypatch, name):
     Cluster(lab, 3).run_until(50, *EVICTING)
-    gather(lab)
-    spoil(lab, monkeypatch, f"run/{name}")
+    spoil(lab, monkeypatch, name)
+    lab.call("gather", "run", "disk1", "disk2")
     goes_on_from_the_saved_step(lab)
     lab.call("resume", "run", "--duration", 80)
 
@@ -45,19 +40,9 @@ def test_a_copy_that_is_ahead_is_taken_in_without_its_report(lab, monkeypatch):
     Cluster(lab, 1).run_until(30)
     shutil.copytree(lab.path / "run", lab.path / "ahead")
     lab.call("resume", "ahead", "--duration", 50)
-    shutil.move(lab.path / "ahead", lab.path / "run")
-    spoil(lab, monkeypatch, "run/ahead/report.json")
+    spoil(lab, monkeypatch, "ahead/report.json")
+    lab.call("gather", "run", "ahead")
     goes_on_from_the_saved_step(lab)
-
-
-def test_a_minority_still_goes_on_only_on_request(lab, monkeypatch):
-    kill_all(Cluster(lab, 3).start_endless(3, *EVICTING))
-    resume = ("resume", "run", *lab.soon(), *ALONE)
-    spoil(lab, monkeypatch, "run/machine-0.json")
-    refusal = lab.call(*resume, expect=2).stderr
-    assert "machine-0.json: Input/output error" in refusal and "may have gone on" in refusal
-    lab.call(*resume, "--accept-lost-steps")
-    lab.check()
 
 
 def test_a_resume_that_needs_the_stored_list_says_what_to_give(lab, monkeypatch):

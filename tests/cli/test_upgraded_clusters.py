@@ -141,7 +141,6 @@ def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
     lab.call("compare", "right", "run")
 
     shutil.rmtree(lab.path / "disk1")
-    cluster.renew_secret()
     first = cluster.run(0, *words, model=model)
     assert cluster.run(1, *words, "--seed", 99, model=model).end() == 2
     assert ends([first, cluster.resume(1)]) == [0, 0]

@@ -68,10 +68,17 @@ def test_the_first_shared_folder_becomes_the_witness(lab, shared):
     assert f"witness          {places[shared]}\n" in lab.call("status", "run").stdout
 
 
-@pytest.mark.parametrize("machines", [1, 2])
-def test_one_folder_needs_no_witness(lab, machines):
-    Cluster(lab, machines, shared_folder=True).run_until(50, "--evict-after", 100)
-    assert not records_in(lab.path) and "witness" not in lab.status()
+@pytest.mark.parametrize(("machines", "evict_after"), [(1, 100), (2, "never"), (2, 100)])
+def test_one_folder_needs_a_witness_only_to_evict(lab, machines, evict_after):
+    Cluster(lab, machines, shared_folder=True).run_until(50, "--evict-after", evict_after)
+    assert bool(records_in(lab.path)) == ("witness" in lab.status()) == ((machines, evict_after) == (2, 100))
+
+
+def test_machines_that_share_only_the_run_folder_keep_the_record_in_it(lab):
+    cluster = UnsharedCluster(lab, 2)
+    cluster.folders = ["run", "run"]
+    cluster.run_until(50, "--evict-after", 100).resume_until(70)
+    assert records_in(lab.path / "run") and lab.status()["witness"] == str(lab.path / "run")
 
 
 def test_a_given_witness_is_stored_inherited_and_moved(lab):

@@ -66,7 +66,7 @@ class UnsharedCluster(Cluster):
         self.variables = {"HOME": OWN, "SLURM_SUBMIT_DIR": OWN}
 
     def start(self, machine, command, *words):
-        own = self.lab.path / f"home-{self.folders[machine]}"
+        own = self.lab.path / f"home-{machine}-{self.folders[machine]}"
         if not own.exists():
             own.mkdir()
             (own / "secret").hardlink_to(self.lab.path / "secret")

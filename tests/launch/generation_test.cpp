@@ -5,33 +5,32 @@
 namespace spikemux::launch {
 namespace {
 
-History voter_of(Machine machines) { return {.ran = History::blank(machines).ran, .votes = true}; }
-
 History proposing(const History& base, Generation next) {
   return {.ran = base.ran, .entered = {std::move(next)}};
 }
 
-TEST(Generation, LeavingOutTakesMoreThanHalf) {
-  History history = voter_of(4);
-  EXPECT_FALSE(history.follow(proposing(history, {1, {0, 1}, {0, 1}}), 0));
-  EXPECT_FALSE(history.follow(proposing(history, {1, {0, 1, 2}, {0, 1}}), 0))
-      << "a restarted launcher has no vote";
-  EXPECT_TRUE(history.follow(proposing(history, {1, {0, 1, 2}, {0, 1, 2}}), 0));
+TEST(Generation, LeavingOutTakesHalf) {
+  History history = History::blank(4);
+  EXPECT_FALSE(history.follow(proposing(history, {1, {0}})));
+  EXPECT_TRUE(history.follow(proposing(history, {1, {0, 1}})));
   EXPECT_EQ(history.latest().number, 1);
 }
 
-TEST(Generation, OneThatMayHaveRunMustBeOutvotedToo) {
-  History history = voter_of(3);
-  ASSERT_TRUE(history.follow(proposing(history, {1, {0, 1}, {0, 1}}), 1));
-  EXPECT_FALSE(history.follow(proposing(history, {2, {1, 2}, {1, 2}}), 1));
-  EXPECT_TRUE(history.follow(proposing(history, {2, {0, 1, 2}, {}}), 1)) << "all can always come together";
+TEST(Generation, OneThatIsEnteredIsGivenUpOnlyByItsMajority) {
+  History history = History::blank(3);
+  ASSERT_TRUE(history.follow(proposing(history, {1, {0, 1}})));
+  EXPECT_FALSE(history.follow(proposing(history, {2, {1, 2}})));
+  EXPECT_TRUE(history.follow(proposing(history, {2, {0, 1, 2}}))) << "all can always come together";
 }
 
-TEST(Generation, AVoteDoesNotOutliveItsLauncher) {
-  History restarted = History::blank(3);
-  const Generation next{1, {1, 2}, {1, 2}};
-  EXPECT_FALSE(restarted.follow(proposing(restarted, next), 1));
-  EXPECT_TRUE(restarted.follow({.ran = next}, 1)) << "it may rejoin one that runs";
+TEST(Generation, TheHalfThatHasLostDoesNotCallTheWinnerBack) {
+  const History loser = proposing(History::blank(4), {2, {0, 1, 2, 3}});
+  History winner{.ran = {1, {0, 1}}};
+  EXPECT_FALSE(winner.follow(loser));
+  History late = proposing(History::blank(4), winner.ran);
+  ASSERT_TRUE(late.follow(loser));
+  EXPECT_TRUE(late.follow(winner));
+  EXPECT_EQ(late, winner);
 }
 
 TEST(Generation, ASetOfMachinesTakesAFewBytesForEachStretch) {

@@ -38,7 +38,6 @@ class Members final : Scheduler {
     for (Machine machine = 0; machine < ends_.size(); ++machine) {
       MemberState state = (*this)[machine].own();
       state.phase = Phase::running;
-      state.has_current_disk = true;
       start(machine, state, ranks);
     }
   }
@@ -128,22 +127,6 @@ TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
   EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
 }
 
-// While the message lay unread, a successor may have worked with the sender, and the sender's disk been lost.
-TEST(Agreement, NoDiskVouchesThroughAMessageFromBeforeTheNewcomerCame) {
-  Members members(3, {});
-  members.start_ranks(simulating);
-  members.run_for(1s);
-  members[2].call(0);
-  members.cut_off = {2};
-  members.start(1, {.history = History::blank(3)});
-  members.run_for(3s);
-  EXPECT_FALSE(members[1].own().terms);
-  EXPECT_EQ(members[0].dismissal(), Dismissal::none) << "the third machine may yet vouch";
-  members.cut_off = {};
-  members.run_for(1s);
-  EXPECT_TRUE(members[1].own().terms);
-}
-
 // Its successor, on another machine, may have helped to evict machine 2.
 TEST(Agreement, ASleeperThatHasMissedAnEpochLeaves) {
   for (const Epoch joined : {5, 6}) {
@@ -157,8 +140,8 @@ TEST(Agreement, ASleeperThatHasMissedAnEpochLeaves) {
   }
 }
 
-// The lost machine may be the only one that knows of the last save.
-TEST(Agreement, RanksThatHaveNotLoadedTheirStateGiveNoVote) {
+// They would not know the witness, so the other side might choose another.
+TEST(Agreement, RanksThatHaveNotLoadedTheirStateEvictNobody) {
   Members members(3, 3s);
   members.start_ranks({.joined = 5, .are_held_up = true});
   members.cut_off = {0};

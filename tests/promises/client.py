@@ -150,10 +150,6 @@ class Client(contextlib.ExitStack):
         hosts = ",".join(f"127.0.0.1:{self.port(other)}" for other in listed)
         return f"--hosts {hosts} --host-index {listed.index(machine)} --secret-file {self.secret}"
 
-    def renew_secret(self) -> None:
-        """As the user must who replaces half of the disks or more."""
-        self.secret = new_secret(self.root / f"{self.secret}+").name
-
     def start_everywhere(self, line: str, machines: Machines, program: Path | None = None) -> list[Command]:
         """`{0}` stands for the machine's number."""
         lines = (f"{line.format(m)} {self.host_options(m, machines)}" for m in _listed(machines))

@@ -11,22 +11,10 @@ ALIVE = ("building", "running", "waiting")
 LAYOUT_OPTIONS = ("processes", "threads", "workers", "compression", "routing", "sharing", "shares")
 
 
-def _lacks_a_voucher(evidence: Evidence, ending: Exit) -> bool:
-    """Whether the only other machine has just come back with a bad disk, and this one gives that reason."""
-    history = evidence.history
-    return (
-        len(history.machines()) == 2
-        and "no second disk vouches" in evidence.last_words(ending)
-        and evidence.disk_was_hit(
-            1 - ending.machine, max(ending.begin, ending.end - evidence.timeout_s(ending.begin)), ending.end
-        )
-    )
-
-
 def _has_cause(evidence: Evidence, ending: Exit) -> bool:
     """Whether the machine had to leave, a stop was asked for, or a fault lasted for a whole timeout."""
     history = evidence.history
-    if ending.machine in evidence.evicted_at(ending.end) or _lacks_a_voucher(evidence, ending):
+    if ending.machine in evidence.evicted_at(ending.end):
         return True
     if any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"])):
         return True

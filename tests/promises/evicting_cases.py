@@ -103,9 +103,9 @@ def _finish_together(client: Client, count: int) -> Claims:
 
 
 def too_few_to_evict(client: Client) -> Claims:
-    """Half of the machines are left, or a majority that lacks the copy of a part."""
+    """One disk is left, or machines that lack the copy of a part."""
     client.reserve_machines(7)
-    for count, lost in ((2, [1]), (4, [0, 2]), (7, [1, 4, 5])):
+    for count, lost in ((2, [1]), (7, [1, 4, 5])):
         commands = _begin(client, count)
         for machine in lost:
             send([commands[machine].process.pid], signal.SIGKILL)

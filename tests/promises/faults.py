@@ -376,19 +376,13 @@ class Faults:
 
     def _crash(self, kind: str, change: Callable[[Machine], object], machine: Machine | None = None) -> None:
         machine = machine or self._any_machine()
-        needs_secret = kind in ("empty_disk", "old_disk") and self._site.count == 2
-        down = self._site.machines if needs_secret else [machine]
-        for each in down:
-            each.crash()
-        with self._logged(kind, machines=[each.index for each in down]):
+        machine.crash()
+        with self._logged(kind, machines=[machine.index]):
             change(machine)
             if kind != "crash":
                 subprocess.run(["sync", "--file-system", machine.folder.parent], check=True)
             time.sleep(self._random.choice([0.0, self._hold_s]))
-        if needs_secret:
-            self._site.renew_secret()
-        for each in down:
-            self._site.boot(each)
+        self._site.boot(machine)
 
     def _lose_power(self, machines: list[Machine], seconds: float) -> None:
         disks = self._site.disks

@@ -115,8 +115,6 @@ def next_disk_after_an_eviction(client: Client) -> Claims:
     cluster.await_an_eviction(client.draws.choice(cluster.members))
     cluster.black_out()
     shutil.rmtree(client.draws.choice(cluster.members).folder)
-    if len(cluster.members) == 2:
-        client.renew_secret()
     yield from cluster.finish(cluster.members)
 
 

@@ -111,11 +111,6 @@ class Site:
             files = (disk / "run", self.root / f"machine{i}.jsonl")
             self.machines.append(Machine(i, program, *files, joint if self.count > 1 else [], group))
 
-    def renew_secret(self) -> None:
-        secret = new_secret(Path(self.machines[0].host_options[-1] + "+"))
-        for machine in self.machines:
-            machine.host_options[-1] = str(secret)
-
     def options(self) -> list[str]:
         processes = [] if self.launcher else ["--processes", str(self.layout.processes)]
         return [*self.common_options, *self.layout.options(), *processes]

@@ -118,7 +118,6 @@ def brief_by_default(client: Client) -> Claims:
         "the checkpoint is brief", saving["weight_bytes"] / saving["final_checkpoint_bytes"], slice(10, 1000)
     )
     shutil.rmtree(client.root / "run0")
-    client.renew_secret()
     client.do_everywhere("resume run{} --duration 130 --processes 3", 2)
     yield Claim("a lost disk costs no step", client.report("run0")["first_step"], 1042)
     yield from client.is_right("run0", 130)

@@ -109,7 +109,6 @@ def two_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
     for folder in ("run0", "run2"):
         shutil.rmtree(client.root / folder)
-    client.renew_secret()
     client.do_everywhere("resume run{} --duration 300 --audit", 4)
     yield Claim("no saved step is lost", client.report("run0")["first_step"], 2000)
     yield from client.is_right("run0", 300)
@@ -119,7 +118,6 @@ def three_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
     for folder in ("run0", "run2", "run3"):
         shutil.rmtree(client.root / folder)
-    client.renew_secret()
     refused = client.do_everywhere("resume run{} --duration 300 --audit", 4)
     yield Claim("no saved step is given up unasked", [command.status for command in refused], [2] * 4)
     commands = client.do_everywhere("resume run{} --duration 300 --audit --accept-lost-steps", 4)
@@ -131,12 +129,10 @@ def other_machines(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}} --processes 3 --shares 1,0.1,3", 3)
     client.do_everywhere("resume run{} --duration 300 --processes 7", 5)
     yield Claim("more machines need nothing", client.report("run4")["first_step"], 2000)
-    for index in (2, 3, 4):
-        shutil.move(client.root / f"run{index}", client.root / f"run1/from{index}")
-    client.renew_secret()  # Most disks are left out.
+    client.do("gather run1 run2 run3 run4")
     client.do_everywhere("resume run{} --duration 400 --processes 2", 2)
     yield Claim("fewer machines need the others' folders", client.report("run0")["first_step"], 3000)
-    shutil.move(client.root / "run1", client.root / "run0/from1")
+    client.do("gather run0 run1")
     client.do("resume run0 --duration 500 --hosts localhost")
     yield Claim("and so does one alone", client.report("run0")["first_step"], 4000)
     yield from client.is_right("run0", 500)

@@ -201,12 +201,6 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(judge(events), {})
         self.assertIn("evicted_machines_stay_out", judge([*events, sample(1, 10, "running", 75)]))
 
-    def test_only_the_other_disk_of_two_excuses_a_missing_voucher(self) -> None:
-        events = [*change(Fault, 20, end=5)(honest()), Line(0, 13, 13, "no second disk vouches")]
-        for kind, machine, rejected in (("old_disk", 1, False), ("old_disk", 0, True), ("crash", 1, True)):
-            found = judge([*events, Fault(-1, 11, 12, kind, [machine])])["exit_statuses"]
-            self.assertEqual(any("machine 0" in text for text in found), rejected, kind)
-
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})

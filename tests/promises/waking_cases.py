@@ -43,22 +43,12 @@ def _exits(boxes: list[Box]) -> list[str]:
     return [box.command.finish().words for box in boxes if box.command.process.poll() is not None]
 
 
-def _resume_with_a_new_secret(client: Client, subnet: Subnet) -> None:
-    client.renew_secret()
-    for box in subnet.boxes:
-        box.crash()
-        box.start(RESUME)
-
-
 def _replace(client: Client, subnet: Subnet, index: int, steps: int = 100) -> tuple[Box, Box]:
     """Gives the sleeper and its successor, which has saved so many steps."""
     sleeper = subnet.boxes[index]
     sleeper.sleep()
     successor = subnet.replace(index)
     successor.start(RESUME)
-    if len(subnet.boxes) == 2:  # No second disk vouches for the other machine.
-        subnet.boxes[1 - index].command.finish()
-        _resume_with_a_new_secret(client, subnet)
     _save_again(client, subnet, steps)
     return sleeper, successor
 
@@ -86,11 +76,6 @@ def _is_turned_away(sleeper: Box) -> Claims:
     yield Claim("long before the timeout", time.monotonic() - begin, slice(0, 20))
 
 
-def _wake_with_the_old_secret(sleeper: Box) -> None:
-    sleeper.wake()
-    wait_until(lambda: "another secret" in sleeper.command.words_so_far(), "the sleeper to meet another")
-
-
 def waking_beside_the_successor(client: Client) -> Claims:
     subnet = _begin(client, 3)
     for index in (2, 0):
@@ -113,10 +98,7 @@ def _waking_while_the_successor_is_down(
     for box in others:
         unsettle(box)
     sleeper.take_address()
-    if count == 2:
-        _wake_with_the_old_secret(sleeper)
-    else:
-        yield from _is_turned_away(sleeper)
+    yield from _is_turned_away(sleeper)
     time.sleep(2)
     missing = [RANKS_PER_MACHINE * index + rank for rank in range(RANKS_PER_MACHINE)]
     for box in others:
@@ -124,7 +106,6 @@ def _waking_while_the_successor_is_down(
     successor.take_address()
     successor.start(RESUME)
     yield from _all_go_on(client, subnet, saved, successor)
-    yield Claim("the woken machine exits by its timeout", sleeper.command.status, 3)
 
 
 def waking_among_neighbours(client: Client) -> Claims:
@@ -159,11 +140,11 @@ def waking_where_nobody_knows(client: Client) -> Claims:
     shutil.rmtree(other.folder)
     other.start(RESUME)
     sleeper.take_address()
-    _wake_with_the_old_secret(sleeper)
-    yield Claim("the woken machine exits by its timeout", sleeper.command.status, 3)
-    yield Claim("it gives the other nothing", other.command.words_so_far().count("getting the model"), 0)
+    yield from _is_turned_away(sleeper)
+    yield Claim("the witness stops the other too", other.command.status, 3)
     successor.take_address()
-    _resume_with_a_new_secret(client, subnet)
+    for box in subnet.boxes:
+        box.start(RESUME)
     yield from _all_go_on(client, subnet, saved, successor)
 
 

@@ -82,12 +82,6 @@ class Machines(contextlib.ExitStack):
             if index not in late:
                 self.start(index)
 
-    def renew_secret(self):
-        """For a `resume` that replaces half of the disks or more."""
-        self.secret = self.secret.with_name(f"{self.secret.name}+")
-        self.secret.touch(0o600)
-        self.secret.write_text(f"the {self.secret.name} of this test\n")
-
     def start(self, index, *options):
         own, count = self.folders[index], len(self.hosts)
         words = f"--hosts {','.join(self.hosts)} --host-index {index} --secret-file ../secret"

@@ -12,17 +12,17 @@ from script_machines import NETWORK, Machines
 from spikemux.program import attempt
 from test_nest_live import assert_equals_reference
 
-REFUSAL = "needs a new secret"
+REFUSAL = "--accept-lost-steps"
 KEEPING = ("--out", "kept", "--checkpoint-every", "10")
 
 
 class Operator:
-    """Makes a new secret only when told to. Each folder's machine keeps the last one that it was given."""
+    """Accepts a loss only when told to."""
 
     def __init__(self, machines, root):
         self.hosts, self.root, self.numbers = machines.hosts, root, itertools.count()
         self.folders = dict(enumerate(own / "kept/run-1" for own in machines.folders))
-        self.secret, self.secrets, self.duration = root / "secret", {}, 20
+        self.secret, self.duration = root / "secret", 20
         self.lists = []
 
     def new_path(self):
@@ -48,13 +48,9 @@ class Operator:
     def go_on(self, folders, replaced):
         """`replaced` counts the disks of the last list that are no longer there."""
         self.lists.append(self.folders)
-        self.secrets |= dict.fromkeys(self.folders.values(), self.secret)
         if not (log := self.give(folders)):
-            assert replaced > 1 or len(self.folders) < 3
-            self.secret = self.new_path()
-            self.secret.touch(0o600)
-            self.secret.write_text(f"the secret {self.secret.name} of this test")
-            log = self.give(folders)
+            assert replaced > 1
+            log = self.give(folders, "resume", REFUSAL)
         assert self.has_lost_nothing(folders) or (replaced > 1 and "is lost" in log)
         self.folders, self.duration = folders, self.duration + 20
 
@@ -77,12 +73,10 @@ class Operator:
             self.go_on({place: folder for place, folder in self.folders.items() if place != left}, 1)
 
     def wake_old_lists(self):
-        """Those that have one disk of the run at most, which is lost, and can still talk to its machine."""
+        """Those that have one disk of the run at most, which is lost."""
         for folders in self.lists:
             old = {place: each for place, each in folders.items() if each not in self.folders.values()}
-            if len(old) >= len(self.hosts) - 1 and all(
-                self.secrets[each] == self.secret for each in old.values()
-            ):
+            if len(old) >= len(self.hosts) - 1:
                 lost = min({*range(len(self.hosts))} - {*old}, default=None)
                 assert lost is None or not self.give(old | {lost: self.new_path()})
 

@@ -54,7 +54,6 @@ def test_another_machines_copy_is_restored_by_the_scripts_end(tmp_path, fault):
         assert [status for status, _ in machines.ends()] == [0, 0]
         assert log.read_bytes() == (first / "model/changes.log").read_bytes()
         shutil.rmtree(first)
-        machines.renew_secret()
         assert [each.returncode for each in resume(machines, [0, 1], 200)] == [0, 0]
     assert_equals_reference(first, "--duration", "200")
 

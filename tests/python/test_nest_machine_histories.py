@@ -6,6 +6,7 @@ import pytest
 import spikemux
 from known_bugs import demand, open_bug
 from script_machines import EVICTING, NETWORK, Machines, wait_until
+from spikemux.program import attempt, call
 from test_nest_live import assert_equals_reference
 from test_nest_machines import resume
 
@@ -56,8 +57,6 @@ def test_two_histories_stay_apart_even_if_one_loses_its_log(duration, is_script_
         assert stored_files(runs) == before
         for index in given_up:
             shutil.rmtree(runs[index])
-        if len(given_up) > 1:
-            machines.renew_secret()
         word = [LOST_STEPS] * (2 in given_up)  # The witness names the history that has gone on last.
         assert [each.returncode for each in resume(machines, [0, 1, 2], 140, *word)] == [0] * 3
     assert_equals_reference(runs[0], "--duration", "140")
@@ -67,20 +66,18 @@ def test_a_copied_folder_of_the_other_history_is_not_taken_in(tmp_path):
     with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
         first, _, other = part(machines, 120, False)
     before = stored_files([first])
-    shutil.copytree(other, first / "other")
-    with pytest.raises(spikemux.InputError, match=REFUSAL):
-        spikemux.resume(first, hosts="localhost", duration=140)
+    done = attempt("gather", first, other)
+    assert done.returncode == 2 and REFUSAL in done.stderr
     assert stored_files([first]) == before
 
 
 @pytest.mark.parametrize("command", ["resume", "branch"])
-def test_an_evicted_machine_takes_the_changes_from_the_folders_that_it_is_told_to_copy(command, tmp_path):
+def test_an_evicted_machine_takes_the_changes_from_the_folders_that_it_gathers(command, tmp_path):
     with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
         *others, last = evict_the_last(machines, False)
-    with pytest.raises(spikemux.InputError, match="copy their folders"):
+    with pytest.raises(spikemux.InputError, match="--accept-lost-steps"):
         spikemux.resume(last, hosts="localhost", duration=140)
-    for number, other in enumerate(others):
-        shutil.copytree(other, last / f"cn{number}")
+    call("gather", last, *others)
     if command == "branch":
         spikemux.branch(last, tmp_path / "branch", hosts="localhost", duration=140)
     else:
@@ -125,12 +122,10 @@ def test_a_refused_start_leaves_no_changes_of_the_other_history(tmp_path):
         assert [each.returncode for each in resume(machines, [0, 1], 120, LOST_STEPS)] == [0, 0]
         aside = runs[1].rename(tmp_path / "aside")
         other.rename(runs[1])
-        machines.renew_secret()
         for refusal in resume(machines, [1, 2], 140):
             assert refusal.returncode == 2 and LOST_STEPS in refusal.stderr
         shutil.rmtree(runs[1])
         aside.rename(runs[1])
-        machines.renew_secret()
         ends = resume(machines, [0, 1, 2], 140)
         demand("differs from the log with which the run has gone on" not in ends[0].stderr)
         assert [each.returncode for each in ends] == [0] * 3

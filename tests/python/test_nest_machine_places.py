@@ -1,6 +1,5 @@
 """A place among a script's machines belongs to whoever answers at its address, with whatever disk."""
 
-import json
 import shutil
 import signal
 from pathlib import Path
@@ -19,13 +18,6 @@ def further_machines(tmp_path, hosts, text=""):
     further = Machines(tmp_path / "further", text, len(hosts), late=range(len(hosts)))
     further.hosts = [given or own for given, own in zip(hosts, further.hosts, strict=True)]
     return further
-
-
-def reboot(machines, index):
-    machines.lose(index)
-    run = json.loads((machines.folders[index] / "kept/run-1/run.json").read_text())["run"]
-    [note] = Path("/dev/shm").glob(f"spikemux-vote-{run}-{index}-*")
-    note.unlink()
 
 
 def test_a_machine_of_another_list_waits_for_its_own_script(tmp_path):
@@ -61,23 +53,19 @@ def test_a_replaced_machine_that_wakes_leaves_and_its_successor_stays(tmp_path, 
         assert machines.ends() == [alone(text, tmp_path), SERVED]
 
 
-@pytest.mark.parametrize(("count", "fate"), [(2, "rebooted"), (2, "new"), (3, "rebooted"), (3, "new")])
+@pytest.mark.parametrize(("count", "fate"), [(2, "rebooted"), (2, "new"), (3, "rebooted")])
 def test_the_same_run_goes_on_when_all_other_machines_have_forgotten_it(count, fate, tmp_path):
     with Machines(tmp_path, RESTING, count, *SAVING, "--out", "kept", "--progress") as machines:
         runs = [spikemux.Run(own / "kept/run-1") for own in machines.folders]
         with machines.resting():
             wait_until(lambda: all(run.status().last_saved_step >= 500 for run in runs))
             for index in range(1, count):
-                reboot(machines, index)
+                machines.lose(index)
             for index in range(1, count):
                 if fate == "new":
                     shutil.rmtree(machines.folders[index] / "kept")
                 machines.start(index)
         assert machines.ends() == [alone(RESTING, tmp_path), *[SERVED] * (count - 1)]
-    if (count, fate) == (3, "new"):  # The replaced machines could later take further steps of run-1 back.
-        assert "replaced at once" in machines.errors(0) and runs[0].status().last_saved_step <= 700
-        assert_equals_reference(runs[0].folder.with_name("run-2"))
-        return
     assert [each.name for each in (machines.folders[0] / "kept").iterdir()] == ["run-1"]
     assert "recomputing" not in machines.errors(0)
     assert_equals_reference(runs[0].folder)

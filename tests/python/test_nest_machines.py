@@ -238,7 +238,7 @@ def test_the_last_changes_of_a_killed_job_are_found_on_any_disk(count, is_gather
                 machines.lose(index)
         first, run = (own / "kept/run-1" for own in machines.folders)
         if is_gathered:
-            shutil.move(first, run / "gathered")
+            assert attempt("gather", run, first).returncode == 0
             done = [attempt("resume", run, "--hosts", "localhost", "--duration", "50")]
         else:
             done = resume(machines, [1, 0], 50)

@@ -97,8 +97,6 @@ class SimulatedDisk final : public Disk {
     return inode && inode->is_folder;
   }
 
-  std::uint64_t identity(const Path& /*path*/) override { return volume_->identity; }
-
   void rename(const Path& from, const Path& to) override {
     begin(hook_, DiskStep::rename, "rename", from);
     const Inode::Pointer inode = volume_->find(from);

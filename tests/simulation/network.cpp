@@ -72,7 +72,6 @@ class Network::Node final : public Transport {
 
   Rank rank() const override { return rank_; }
   const Machines& machines() const override { return machines_; }
-  std::optional<std::uint64_t> trace_of_secret() const override { return network_.secret; }
 
   void send(Rank to, std::span<const ByteView> parts) override {
     Bytes message(checked_size(*this, to, parts));

@@ -39,8 +39,6 @@ class Network {
   void retire(Computer computer) { retired_.insert(computer); }
   /// Nothing passes between it and them any more.
   void shut_out(Computer computer) { shut_out_.insert(computer); }
-  /// What all transports give as their trace_of_secret(). Who can talk to whom does not depend on it.
-  std::optional<std::uint64_t> secret;
 
   /// Whether one of its transports has a link to `peer`, or is opening one.
   static bool has_or_calls(const Transport& transport, Rank peer);

@@ -61,7 +61,6 @@ class Volume {
   /// Copies a folder of another volume, if it is there, and syncs all.
   void import(const Volume& from, const Path& folder, const Path& to);
 
-  std::uint64_t identity = 0;                ///< Of all its files. Changing it makes them copies.
   std::vector<std::uint64_t> changes = {0};  ///< The log of a Script.
   Duration full_until{};
   unsigned power_losses = 0;

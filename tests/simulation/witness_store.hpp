@@ -39,13 +39,10 @@ class WitnessStore {
 /// That of one launcher.
 class SimulatedMemory final : public MachineMemory {
  public:
-  void note(Save save) override { save_ = save; }
-  Save last_noted() override { return save_; }
   void note_claims(const Claims& claims) override { claims_ = claims; }
   Claims claims() override { return claims_; }
 
  private:
-  Save save_;
   Claims claims_{};
 };
 

@@ -33,7 +33,6 @@ class BudgetedDisk final : public Disk {
   std::vector<std::string> list_folders(const Path& folder) override { return disk_.list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_.is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_.leads_elsewhere(path); }
-  std::uint64_t identity(const Path& path) override { return disk_.identity(path); }
   std::uint64_t used_bytes(const Path& folder) override { return disk_.used_bytes(folder); }
   bool link(const Path& file, const Path& name) override { return disk_.link(file, name); }
   void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }

@@ -26,11 +26,9 @@ struct Context {
   Machines sites;
   std::optional<Origin> origin = {};
   Digest label = 0;
-  MachineMemory* memory = nullptr;
   std::uint64_t id = 0;
   std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
   Ring ring = Ring(sites);
-  std::vector<Digest> secrets = {};              ///< For its marks.
   Step called_for = 0;                           ///< RunOptions::last_step.
   std::vector<StateKind> displaced = {};         ///< The kinds whose usual folder is broken on this site.
   RunWitness* witness = nullptr;                 ///< Once it has been consulted.

@@ -13,7 +13,7 @@
 namespace spikemux::checkpoint {
 namespace {
 
-Bytes describe(const Mark& mark, const MarkContent& content, Digest identity) {
+Bytes describe(const Mark& mark, const MarkContent& content) {
   Bytes fixed;
   ByteWriter output(fixed);
   output.array(mark.name());
@@ -24,10 +24,7 @@ Bytes describe(const Mark& mark, const MarkContent& content, Digest identity) {
   output.varint(0);  // pairs of neighbours
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
-  const bool has_secrets = !content.secrets.empty() || identity != 0;
-  if (content.awaits_record || has_secrets) output.varint(content.awaits_record ? 1 : 0);
-  if (has_secrets) output.array(content.secrets);
-  if (identity != 0) output.put(identity);
+  if (content.awaits_record) output.varint(1);
   return encode_description(fixed, content.run, {}, content.whereabouts);
 }
 
@@ -42,9 +39,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
   for (std::size_t left = input.count(); left > 0; --left)
     content.lists.push_back(SegmentList::read(input, mark.epoch));
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
-  content.awaits_record = !input.empty() && input.varint() != 0;
-  if (!input.empty()) content.secrets = input.array<Digest>();
-  if (!input.empty()) content.identity = input.get<Digest>();
+  content.awaits_record = !input.empty() && input.varint() != 0;  // Earlier releases wrote more.
   return content;
 }
 
@@ -173,23 +168,11 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
-Digest identity_in_folder(Disk& disk, const Path& file) {
-  const std::uint64_t own = disk.identity(file);
-  return own == 0 ? 0 : checksum(bytes_of(own), disk.identity(file.parent_path()));
-}
-
-bool is_copied(Disk& disk, const Path& file, Digest identity) {
-  if (identity == 0) return false;
-  const Digest found = identity_in_folder(disk, file);
-  return found != 0 && found != identity;
-}
-
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
   const Path folder = record_in(run_folder);
   const std::vector<std::string> before = disk.list(folder);
   NewFile file(disk, folder / mark.name());
-  const Digest identity = content.disks > 1 ? identity_in_folder(disk, file.unfinished_path()) : 0;
-  seal(file.file(), FileKind::mark, body_offset, describe(mark, content, identity));
+  seal(file.file(), FileKind::mark, body_offset, describe(mark, content));
   file.publish();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, before)) {
@@ -198,9 +181,6 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkCo
       // Readers go by the furthest mark, so no power loss may bring back one that a recovery went behind.
       if (old.mark.reached() > mark.reached()) disk.sync_folder(folder);
     }
-  }
-  for (const MeetingNote& note : parse_all<MeetingNote>(before)) {
-    if (note.epoch < mark.epoch) discard(disk, folder / note.name());
   }
 }
 
@@ -247,7 +227,6 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
           newest.mark.epoch,
           newest.format != 0 ? newest.content.disks : 0,
           file.mark.held > 0 || file.content.awaits_record,
-          newest.content.secrets,
           newest.content.run.witness};
 }
 

@@ -17,10 +17,8 @@ struct MarkContent {
   Machine disks = 1;  ///< Of its epoch. 0 if that is not known.
   Bytes attendance = {};
   Whereabouts whereabouts = {};
-  SegmentLists lists = {};           ///< As it is read, there is at least that of the original series.
-  bool awaits_record = false;        ///< The folder is to keep the record, whose first segment is on its way.
-  std::vector<Digest> secrets = {};  ///< Traces of all that the run has had on several disks.
-  Digest identity = 0;               ///< Of the file and its folder. put_mark() sets it, on several disks.
+  SegmentLists lists = {};     ///< As it is read, there is at least that of the original series.
+  bool awaits_record = false;  ///< The folder is to keep the record, whose first segment is on its way.
 };
 
 struct MarkFile {
@@ -49,12 +47,7 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
                                            const std::vector<std::string>& names);
 
-/// Covers the folder too, since a copy by hard links differs only in that. 0 if the disk does not tell.
-Digest identity_in_folder(Disk& disk, const Path& file);
-/// Whether the file is not the one that was written with that identity, or lies in another folder.
-bool is_copied(Disk& disk, const Path& file, Digest identity);
-
-/// Durable on return. Removes the marks that it outdates, and the notes of earlier meetings.
+/// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
 
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.

@@ -122,16 +122,6 @@ std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {
   return if_named(FolderProbe{numbers[1], narrow(numbers[0])}, name);
 }
 
-std::string MeetingNote::name() const {
-  return fmt::format("meeting{}-epoch{}-disk{}-of{}-secret{}-identity{}.joined", id, epoch, disk, disks,
-                     secret, identity);
-}
-
-std::optional<MeetingNote> MeetingNote::parse(std::string_view name) {
-  const auto [id, epoch, disk, disks, secret, identity] = numbers_in<6>(name);
-  return if_named(MeetingNote{id, epoch, narrow(disk), narrow(disks), secret, identity}, name);
-}
-
 void sort_newest_first(std::vector<CheckpointId>& ids) {
   std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
     return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);
@@ -150,7 +140,6 @@ StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder) {
   const std::vector<std::string> record = disk.list(record_in(run_folder));
   for (const Series series : both_series) raise_to_newest<SegmentId>(epochs.begun, record, series);
   raise_to_newest<Mark>(epochs.begun, record);
-  raise_to_newest<MeetingNote>(epochs.named, record);
   epochs.named = std::max(epochs.named, epochs.begun);
   return epochs;
 }

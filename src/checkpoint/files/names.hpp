@@ -133,19 +133,6 @@ struct FolderProbe {
   static std::optional<FolderProbe> parse(std::string_view name);
 };
 
-/// An empty file beside the mark, for a Meeting that the folder has joined. So no damage to a file loses one.
-struct MeetingNote {
-  std::uint64_t id = 0;
-  Epoch epoch = 0;
-  Machine disk = 0;
-  Machine disks = 0;
-  Digest secret = 0;
-  Digest identity = 0;  ///< Of the file and its folder.
-
-  std::string name() const;
-  static std::optional<MeetingNote> parse(std::string_view name);
-};
-
 /// The `names` that are names of a T, parsed.
 template <class T>
 std::vector<T> parse_all(const std::vector<std::string>& names, auto... kind) {

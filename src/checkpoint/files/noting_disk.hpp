@@ -29,7 +29,6 @@ class NotingDisk final : public Disk {
   void make_folder(const Path& folder) override { disk_.make_folder(folder); }
   bool is_folder(const Path& path) override { return disk_.is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_.leads_elsewhere(path); }
-  std::uint64_t identity(const Path& path) override { return disk_.identity(path); }
   std::uint64_t free_bytes(const Path& folder) override { return disk_.free_bytes(folder); }
   bool link(const Path& file, const Path& name) override { return disk_.link(file, name); }
   void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }

@@ -242,11 +242,6 @@ class SystemDisk final : public Disk {
            own.st_dev != parent.st_dev;
   }
 
-  std::uint64_t identity(const Path& path) override {
-    const Birth birth = birth_of(path);
-    return birth.inode == 0 ? 0 : checksum(bytes_of(birth));
-  }
-
   std::uint64_t free_bytes(const Path& folder) override {
     std::error_code error;
     const std::filesystem::space_info room = space(folder, error);

@@ -81,12 +81,8 @@ class Intake {
     const std::optional<MarkFile> own_file = newest_mark_file(disk_, folder_, list_record(disk_, folder_));
     const std::optional<Mark> own = own_file ? std::optional(own_file->mark) : std::nullopt;
     // A copy that was resumed by itself has a later epoch, though it may not have come as far.
-    if (!file || file->mark <= own || steps_of(file->mark) < steps_of(own)) return;
-    if (own_file && is_original_of_same_save(*own_file, *file)) {
-      put_mark(disk_, folder_, file->mark, file->content);
-      ++result_.files;
-      return;
-    }
+    if (!file || steps_of(file->mark) < steps_of(own)) return;
+    if (file->mark <= own && steps_of(file->mark) == steps_of(own)) return;
     // One that counts only by its name does so here too.
     take(record_in({}) / file->path.filename(), [&](const Path& each) {
       if (has_vanished(disk_, each)) throw Damage(each, "it is missing");
@@ -98,12 +94,6 @@ class Intake {
 
  private:
   bool is_ours(const StoredRun& run) const { return run_ && is_same_run(*run_, run); }
-
-  /// Such a folder has missed nothing, so a copied mark must not make it count as a copy.
-  bool is_original_of_same_save(const MarkFile& own, const MarkFile& theirs) const {
-    return own.content.identity != 0 && theirs.content.identity != 0 && own.mark.epoch == theirs.mark.epoch &&
-           own.mark.saved == theirs.mark.saved && !is_copied(disk_, own.path, own.content.identity);
-  }
 
   /// `name` is relative to both folders.
   void take(const Path& name, const Check& check) try {

@@ -86,15 +86,17 @@ void refuse_loss_by_leavers(const Context& context, const CheckpointChoice& choi
     throw InputError(fmt::format(
         "the checkpoint of step {} cannot be loaded, and no intact file in {} tells which machines had it; "
         "if "
-        "any have left, keep them in the list, or copy their folders into one that stays; otherwise add "
+        "any have left, keep them in the list, or bring their folders into one that stays with `spikemux "
+        "gather`; otherwise add "
         "--accept-lost-steps to recompute from step {}",
         saved, record_in(context.folder).string(), choice.step()));
   }
   const std::string need = any_text_of_all(communicator, file ? describe_need(context, choice, *file) : "");
   if (need.empty()) return;
   throw InputError(fmt::format(
-      "the checkpoint of step {} needs machines that have left: {}; keep them in the list, or copy their "
-      "folders into one that stays; if they are lost, add --accept-lost-steps to recompute from step {}, "
+      "the checkpoint of step {} needs machines that have left: {}; keep them in the list, or bring their "
+      "folders into one that stays with `spikemux gather`; if they are lost, add --accept-lost-steps to "
+      "recompute from step {}, "
       "which gives up {} steps",
       mark.saved, need, choice.step(), mark.saved - choice.step()));
 }

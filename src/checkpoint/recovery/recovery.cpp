@@ -20,7 +20,6 @@
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/recovery/replaying.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
-#include "checkpoint/recovery/used_secrets.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/form_choice.hpp"
@@ -72,15 +71,6 @@ std::optional<Mark> mark_beyond(const Context& context, const Mark& newest) {
   return agree_on_mark(context, own.saved == saved ? own : Mark());
 }
 
-/// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
-/// that are here may be old ones, while a missing machine has reported it.
-Mark remembered_mark(const Context& context, const RecoveryOptions& options) {
-  if (context.memory == nullptr) return {};
-  const bool is_asked = !options.may_recompute && is_first_on_machine(context.communicator);
-  const MachineMemory::Save save = is_asked ? context.memory->last_noted() : MachineMemory::Save();
-  return agree_on_mark(context, {.epoch = save.epoch, .saved = save.step});
-}
-
 /// Collective. The last step that the run has reached. If no mark tells it
 /// because the site's own is lost, its files do.
 Step last_reached(const Context& context, const Mark& stored, const Mark& agreed) {
@@ -88,23 +78,6 @@ Step last_reached(const Context& context, const Mark& stored, const Mark& agreed
   if (context.leads() && reached == 0 && (stored == no_mark || stored == mark_after_loss))
     reached = last_step_with_a_file(context.disk, context.folder, list_record(context.disk, context.folder));
   return static_cast<Step>(all_reduce(context.communicator, Channel::main, {reached}, Reduction::max)[0]);
-}
-
-/// Every site had the `reported` mark. Unless two still have it, a survivor may have slept through later
-/// saves of a successor that is now down. Nothing tells that from the plain loss of a disk.
-void doubt_single_witness(const Context& context, const Mark& stored, const Mark& reported,
-                          RunObserver& observer) {
-  if (reported.epoch == 0 || context.sites.count() == 1) return;
-  const bool agrees = stored >= reported;
-  const std::vector<std::uint64_t> sums = all_reduce(
-      context.communicator, Channel::main, {agrees ? 1U : 0U, agrees ? context.site() : 0}, Reduction::sum);
-  if (sums[0] > 1 || !is_first_on_machine(context.communicator)) return;
-  const std::string witness =
-      sums[0] == 0 ? "no disk" : "only the disk of " + context.sites.name(static_cast<Machine>(sums[1]));
-  observer.on_notice(
-      witness +
-      " knows how far the run was saved; if a replaced machine has woken, its successor's disk "
-      "may hold a later step");
 }
 
 /// For a site's leader. Whoever made or moved those folders need not have synced them.
@@ -320,11 +293,8 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
         reached);
   }
   context.witness->throw_if_passed();
-  context.secrets = settle_secrets(context, file, mark.epoch, options.demands_new_secret);
   const Mark reported = agree_on_mark(context, options.reported);
-  doubt_single_witness(context, stored, reported, observer);
-  const Mark newest =
-      std::max({mark, reported, remembered_mark(context, options), context.witness->last_saved()});
+  const Mark newest = std::max({mark, reported, context.witness->last_saved()});
   if (context.leads()) {
     reinstate_intact_segments(context);
     sync_names_of_states(context);
@@ -341,7 +311,6 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   const std::vector<std::uint64_t> highest = all_reduce(
       context.communicator, Channel::main, {recoveries, has_sample_digests ? 0U : 1U}, Reduction::max);
   start.recoveries = highest[0];
-  if (options.demands_new_secret) note_meeting(context);
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},

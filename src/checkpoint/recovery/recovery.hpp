@@ -15,8 +15,7 @@ struct RecoveryOptions {
   bool may_recompute = true;
   bool accepts_lost_steps = false;
   bool needs_final_state = true;
-  bool passes_early_end = false;  ///< See RunSoFar.
-  bool demands_new_secret = true;
+  bool passes_early_end = false;   ///< See RunSoFar.
   std::uint64_t recoveries = 0;    ///< As far as this process knows.
   Mark reported = {};              ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted = {};  ///< Files that failed when they were last read, and are not yet mended.

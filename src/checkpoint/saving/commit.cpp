@@ -148,11 +148,9 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
   for (SegmentList& list : lists)
     list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
-  const bool is_noted = context.memory != nullptr && context.sites.count() > 1;
-  if (is_noted && is_first_on_machine(context.communicator)) context.memory->note({mark.epoch, mark.saved});
   if (context.witness_name) context.witness->name_save(context, mark, history);
   // One disk's mark is enough to report the step.
-  if (is_noted || context.witness_name) context.communicator.barrier(checkpoint_channel);
+  if (context.witness_name) context.communicator.barrier(checkpoint_channel);
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     Whereabouts where{.parts = std::move(holders)};
@@ -161,7 +159,7 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
     put_mark(context.disk, context.folder, mark,
              {context.run(), context.label, context.sites.count(),
               is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists),
-              context.keeps_record() && mark.held == 0 && mark.saved > 0, context.secrets});
+              context.keeps_record() && mark.held == 0 && mark.saved > 0});
   }
   context.communicator.barrier(checkpoint_channel);
 }

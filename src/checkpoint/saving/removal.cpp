@@ -110,8 +110,7 @@ void remove_unfinished_files(const Context& context) {
     const auto is_earlier = [&](const auto& id) { return id && id->epoch < context.epoch; };
     const std::string stem = name.stem();
     if (is_earlier(SegmentId::parse(stem)) || is_earlier(SegmentId::parse(stem, Series::copy)) ||
-        is_earlier(SummaryId::parse(stem)) || is_earlier(Mark::parse(stem)) ||
-        is_earlier(MeetingNote::parse(stem)))
+        is_earlier(SummaryId::parse(stem)) || is_earlier(Mark::parse(stem)))
       discard(disk, record_in(context.folder) / name);
   }
 }

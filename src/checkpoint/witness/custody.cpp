@@ -24,6 +24,7 @@ void Custody::inquire(const Inquiry& inquiry) {
       inquiry.stored && inquiry.is_start
           ? "; if the run's witness is lost for good, give another as --witness, with --new-witness"
           : "");
+  offers_run_folder_ = inquiry.offers_run_folder;
   const std::string given = normal_address(options_.witness.address);
   if (first_key_ == 0) first_key_ = options_.witness.key;
   if (first_key_ == 0) first_key_ = options_.id != 0 ? options_.id : new_key();
@@ -56,7 +57,7 @@ Custody::Source Custody::search(const WitnessName& name, const std::string& give
     for (const std::string& folder : candidates()) {
       // A read writes, which a run that has only had one disk must not do in the user's folders.
       std::error_code ignored;
-      if (inquiry.has_several_disks || std::filesystem::exists(record_in_witness(folder, name.key), ignored))
+      if (inquiry.may_have_one || std::filesystem::exists(record_in_witness(folder, name.key), ignored))
         places.push_back(folder);
     }
   }
@@ -95,7 +96,9 @@ void Custody::choose(const std::string& address) {
 
 std::vector<std::string> Custody::candidates() const {
   std::vector<std::string> folders;
-  for (const Path& candidate : options_.witness.candidates) {
+  std::vector<Path> offered = options_.witness.candidates;
+  if (offers_run_folder_) offered.push_back(options_.folder);
+  for (const Path& candidate : offered) {
     const std::string folder = normal_address(candidate.string());
     if (!folder.empty() && std::ranges::count(folders, folder) == 0) folders.push_back(folder);
   }

@@ -12,9 +12,10 @@ class Custody {
   /// What an epoch knows before it asks.
   struct Inquiry {
     std::optional<WitnessName> stored;
-    bool has_several_disks = false;  ///< Now, or in its newest mark.
+    bool may_have_one = false;  ///< Though no file names it.
     bool accepts_new_witness = false;
     bool is_start = true;
+    bool offers_run_folder = false;  ///< As the last candidate.
   };
 
   /// Whether the epoch's checkpoint may follow that save.
@@ -67,6 +68,7 @@ class Custody {
   std::uint64_t key_ = 0;
   Source found_;
   Source target_;  // The same, unless the record is to be made or to move.
+  bool offers_run_folder_ = false;
   bool is_displaced_ = false;
   std::string lost_;
 };

@@ -61,8 +61,6 @@ RunWitness::RunWitness(Communicator& communicator, const RunOptions& options, Ru
 
 void RunWitness::consult(Context& context, Epoch remembered) {
   const WitnessOptions& own = options_.witness;
-  if (own.memory != nullptr && is_first_on_machine(communicator_))
-    remembered = std::max(remembered, own.memory->last_noted().epoch);
   roll_ = call_roll_of_disks(context, remembered);
   members_ = members_of(context);
   const Claims own_claims = this->own_claims();
@@ -79,8 +77,8 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
 
   if (context.rank() == 0)
-    custody_.inquire({roll_.witness, context.sites.count() > 1 || roll_.wanted > 1 || !roll_.is_whole(),
-                      words[1] != 0, is_start_});
+    custody_.inquire({roll_.witness, wants_one(context) || roll_.wanted > 1 || !roll_.is_whole(),
+                      words[1] != 0, is_start_, may_split() && context.sites.count() == 1});
   refuse_if(custody_.lost().empty() ? "" : describe_lost_witness());
   refuse_rivals();
   const WitnessRecord record = custody_.record() != nullptr ? *custody_.record() : WitnessRecord();
@@ -132,6 +130,8 @@ void RunWitness::refuse_rivals() {
   refuse_if(refusal);
 }
 
+bool RunWitness::wants_one(const Context& context) const { return context.sites.count() > 1 || may_split(); }
+
 /// Sets the context's witness. All machines must have seen a folder under that name, or it may be a copy.
 void RunWitness::find_a_place(Context& context) {
   Bytes own;
@@ -142,7 +142,7 @@ void RunWitness::find_a_place(Context& context) {
         record != nullptr && name == roll_.witness && std::ranges::includes(record->members, members_);
     output.array(name ? name->address : std::string());
     output.varint(name && is_folder_address(name->address) && !is_proved ? 1 : 0);
-    if (!name && context.sites.count() > 1) {
+    if (!name && wants_one(context)) {
       for (const std::string& folder : custody_.candidates()) output.array(folder);
     }
   }
@@ -166,8 +166,7 @@ void RunWitness::find_a_place(Context& context) {
   if (!address.empty()) {
     const std::uint64_t key = custody_.name().value_or(WitnessName()).key;
     context.witness_name = {address, all_reduce(communicator_, Channel::main, {key}, Reduction::max)[0]};
-  } else if (options_.witness.is_required && !options_.witness.trusts_first_machine &&
-             context.sites.count() > 1) {
+  } else if (may_split()) {
     refuse_if(
         "--evict-after needs a witness, and the machines share no folder that could be one; give --witness a "
         "folder that they share or an etcd:// address, or give --evict-after never");

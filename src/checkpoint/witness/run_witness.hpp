@@ -39,6 +39,9 @@ class RunWitness {
   MachineMemory::Claims own_claims() const;
   void remember(std::span<const std::uint64_t> numbers, bool has_won);
   bool has_passed_call(Step saved) const { return saved > options_.last_step && !accepts_loss_; }
+  /// Whether both sides of a cut may try to go on.
+  bool may_split() const { return options_.witness.is_required && !options_.witness.trusts_first_machine; }
+  bool wants_one(const Context& context) const;
   void refuse_rivals();
   void find_a_place(Context& context);
   void refuse_if(const std::string& own_reason) const;

@@ -63,7 +63,9 @@ std::string obstacle_to_witness(const Context& context, const Path& folder) {
     bool is_seen = false;
     failure_of([&] { is_seen = probe.is_seen(); });
     if (!is_seen) obstacle = machines.name(machines.of(context.rank())) + " does not share it";
-    if (lies_in(folder, context.folder)) obstacle = "it lies in the run's folder";
+    std::error_code ignored;
+    const bool is_shared_run = context.sites.count() == 1 && equivalent(folder, context.folder, ignored);
+    if (lies_in(folder, context.folder) && !is_shared_run) obstacle = "it lies in the run's folder";
   }
   return any_text_of_all(communicator, obstacle);
 }

@@ -27,7 +27,6 @@ class Member final : Pump::Client, Roster::Listener {
   const CommunicatorOptions& options() const { return options_; }
   const Layout& layout() const { return layout_; }
   bool can_be_shut_out() const { return transport_.can_be_shut_out(); }
-  std::optional<std::uint64_t> trace_of_secret() const { return transport_.trace_of_secret(); }
   /// The route of collectives.
   const RoutePlan& plan() const { return plan_; }
 

@@ -43,11 +43,6 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of machines, or --host-index is "
              "wrong";
-    case Dismissal::only_witness:
-      return "no second disk vouches for this machine, since each is empty, a copy, or may be an old one, as "
-             "after a reboot or this machine's pause. So this machine cannot tell whether it was replaced "
-             "while it waited. If it was, resume its successor instead, which may have saved later steps. If "
-             "it was not, resume it";
     case Dismissal::no_answer:
       return "no answer";
     case Dismissal::no_progress:
@@ -65,11 +60,9 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       own_(std::move(own)),
       callbacks_(std::move(callbacks)),
       limits_(limits),
-      vouching_(self_, own_, states_, callbacks_.shares_disk),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;
-  own_.question = scheduler.now().time_since_epoch().count() + 1;
 }
 
 void Agreement::wait() {
@@ -80,15 +73,13 @@ void Agreement::turn() {
   transport_.poll(*this);
   // Only now, since a message may tell of an epoch that the ranks have only just joined.
   if (callbacks_.look_at_ranks) look_at_ranks();
-  if (callbacks_.time_slept) vouching_.note_sleep(callbacks_.time_slept());
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
-  for (const Machine machine : std::exchange(unasked_, {})) call(machine);
+  find_disk_mates();
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
-  if (is_tick || !senders.empty()) seek_voucher(is_tick);
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   if (is_tick || !senders.empty()) lead_or_follow(is_tick);
   if (is_tick && limits_.evict_after) give_up_in_time();
@@ -104,7 +95,13 @@ void Agreement::look_at_ranks() {
   own_.has_working_ranks = ranks_.are_working || !limits_.evict_after;
   own_.has_held_up = ranks_.has_held_up;
   own_.unreachable = ranks_.unreachable;
-  vouching_.note_intervals(ranks_.intervals);
+}
+
+void Agreement::find_disk_mates() {
+  if (!own_.had_other_disks) return own_.disk_mates.clear();
+  if (!own_.disk_mates.empty()) return;
+  own_.disk_mates = those_of(all_machines(machine_count_),
+                             [&](Machine each) { return each == self_ || callbacks_.shares_disk(each); });
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {
@@ -114,8 +111,6 @@ void Agreement::set_folder_state(Bytes folder_state) {
 
 void Agreement::set_phase(Phase phase) {
   own_.phase = phase;
-  // Even if its folder is an old one, it then knows of every epoch that the others do.
-  own_.has_current_disk |= phase == Phase::running;
   const Machine first = own_.history.latest().machines.front();
   if (phase == Phase::ready && first != self_) tell(first);
   if (phase != Phase::running || first != self_) return;
@@ -202,11 +197,7 @@ void Agreement::on_message(Rank from, ByteView message) {
   silence.since_message = 0;
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
-  // The terms may have been meant for an earlier launcher of this machine, whose disk was another.
-  if (state->terms && state->answer != own_.question) state->terms->body.clear();
   known = std::move(*state);
-  vouching_.note_state(from);
-  if (callbacks_.age && dating_.note(from, known, now, callbacks_.age(), own_)) unasked_.push_back(from);
   unread_.push_back(from);
 }
 
@@ -220,16 +211,8 @@ void Agreement::on_link(Rank peer) {
 Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
-  if (state.outdates(own_) || (own_.run != 0 && is_overtaken_by(from))) return Dismissal::outdated;
+  if (state.outdates(own_)) return Dismissal::outdated;
   return Dismissal::none;
-}
-
-/// Whether the run has simulated without this member since its command began, and others are now starting
-/// anew.
-bool Agreement::is_overtaken_by(Machine machine) const { return !own_.terms && dating_.is_younger(machine); }
-
-bool Agreement::may_be_overtaken() const {
-  return !own_.terms && std::ranges::any_of(dating_.asked(), std::bind_front(&Agreement::is_heard, this));
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
@@ -259,55 +242,25 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
-  // A machine that has lost its disk, but not its memory, may know that the run has gone on without the
-  // sender.
-  if (own_.run == 0 && state.terms && state.run != 0 && callbacks_.remembered) {
-    const auto [begun, age] = callbacks_.remembered(state.run);
-    // Rebooted machines do not count the orderly end that came before their command.
-    const bool is_later_command =
-        state.phase < Phase::running && scheduler_.now() - state.terms->drafted < age;
-    if (begun > state.attended + (is_later_command ? 1 : 0)) {
-      own_.run = state.run;
-      own_.begun = begun;
-      tell(from);
-    }
-  }
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
   if (heeds_stop_of(from, state)) request_stop(state.stop);
   const bool is_needed = contains(own_.history.latest().machines, from);
   if (state.gives_up && is_needed && is_present(from) && waits_in_vain()) return give_up();
-  if (!state.terms || !contains(state.history.latest().machines, self_) || may_be_overtaken()) return;
+  if (!state.terms || !contains(state.history.latest().machines, self_)) return;
   if (own_.terms ? !own_.has_command_of(state) : state.terms->body.empty()) return;
   History history = own_.history;
-  if (auto inherited = own_.inherited_history(state); inherited && inherited->follow(state.history, self_))
-    history = std::move(*inherited);
-  if (!history.follow(state.history, self_) || !vouching_.admits(self_)) return;
+  if (!history.follow(state.history)) return;
   if (!own_.terms) {
-    if (callbacks_.check) callbacks_.check(*state.terms, state.meeting);
+    if (callbacks_.check) callbacks_.check(*state.terms);
     own_.terms = state.terms;
     own_.begun = std::max(own_.run == state.run ? own_.begun : 0, state.begun);
     own_.run = state.run;
     own_.attended = state.attended;
-    own_.meeting = state.meeting;
     own_.had_other_disks = state.had_other_disks;
   }
   enter(history);
-}
-
-void Agreement::seek_voucher(bool is_tick) {
-  bool is_needed = false;
-  for (const Machine newcomer : vouching_.newcomers()) {
-    if (dismissal_ != Dismissal::none || !is_present(newcomer) || vouching_.admits(newcomer)) continue;
-    is_needed = true;
-    if (vouching_.puts_last_question(newcomer)) call(newcomer);
-    if (vouching_.has_failed(newcomer) && !may_be_overtaken()) dismissal_ = Dismissal::only_witness;
-  }
-  if (!is_needed) vouchers_asked_ = 0;
-  if (!is_needed || (vouchers_asked_ > 0 && !is_tick)) return;
-  vouchers_asked_ = std::clamp<std::size_t>(4 * vouchers_asked_, 2, machine_count_);
-  for (const Machine machine : vouching_.next_to_ask(vouchers_asked_)) call(machine);
 }
 
 void Agreement::lead_or_follow(bool is_tick) {
@@ -321,7 +274,7 @@ void Agreement::lead_or_follow(bool is_tick) {
   }
   own_.evicting_leader = eviction_ && eviction_->is_expected() ? led_by : std::nullopt;
   own_.to_call = eviction_ ? eviction_->to_call() : MachineSet();
-  // It may not reach enough voters to leave itself out.
+  // It may not reach enough others to leave itself out.
   own_.stands_aside =
       ranks_.are_stuck() && (own_.stands_aside || (eviction_ && eviction_->blames_cuts_on(self_)));
   if (eviction_) own_.obstacle = eviction_->obstacle();
@@ -352,14 +305,7 @@ Eviction::Roll Agreement::call_roll() {
 
 void Agreement::draft_terms(const States& present) {
   const auto is_settled = [](const auto& entry) { return entry.second->terms.has_value(); };
-  if (!own_.missing.empty() || std::ranges::any_of(present, is_settled) || !vouching_.admits(self_)) return;
-  if (may_be_overtaken()) return;
-  // One without a run may be a new machine that has waited, but its options must not replace later ones.
-  const auto overtakes = [&](const auto& entry) { return is_overtaken_by(entry.first); };
-  if (std::ranges::any_of(present, overtakes) && !callbacks_.changes_nothing(present)) {
-    dismissal_ = Dismissal::outdated;
-    return;
-  }
+  if (!own_.missing.empty() || std::ranges::any_of(present, is_settled)) return;
   if (callbacks_.is_incomplete && callbacks_.is_incomplete(present)) return;
   Terms terms = callbacks_.draft(present);
   terms.drafted = scheduler_.now();
@@ -374,15 +320,15 @@ void Agreement::draft_terms(const States& present) {
 }
 
 void Agreement::evict(const Eviction::Roll& roll) {
-  // The two ends of a cut link may both lead, and would split the votes.
+  // The two ends of a cut link may both lead, and would split their followers.
   const auto follows_lower = [&](const auto& entry) {
     return entry.second->evicting_leader.value_or(self_) < self_;
   };
   if (std::ranges::any_of(roll.present, follows_lower)) return eviction_.reset();
-  if (!eviction_) eviction_.emplace(own_, limits_, std::bind_front(&Vouching::are_on_own_disk, &vouching_));
+  if (!eviction_) eviction_.emplace(own_, limits_);
   const std::optional<History> proposal = eviction_->on_tick(roll);
   History history = own_.history;
-  if (!proposal || !history.follow(*proposal, self_)) return;
+  if (!proposal || !history.follow(*proposal)) return;
   enter(history);
   tell_all_present();
   if (!contains(history.latest().machines, self_)) dismissal_ = Dismissal::evicted;
@@ -465,12 +411,8 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   const bool is_known = known != states_.end();
   if (is_known) known->second.wants_answer = false;
   own_.wants_answer = wants_answer;
-  own_.answer = is_known ? known->second.question : 0;
-  own_.needs_voucher = !own_.is_beyond_doubt() && !vouching_.newcomers().empty();
-  own_.shares_disk = is_known && known->second.needs_voucher && callbacks_.shares_disk(machine);
-  const Bytes message =
-      own_.encode(scheduler_.now(), is_known && !known->second.terms && vouching_.admits(machine),
-                  is_known && known->second.phase == Phase::preparing);
+  const Bytes message = own_.encode(scheduler_.now(), is_known && !known->second.terms,
+                                    is_known && known->second.phase == Phase::preparing);
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }

@@ -10,9 +10,6 @@
 // With --evict-after, the ranks never give up by themselves. The member does, by a clock that stands still
 // while its leader expects an eviction.
 //
-// A member that may have been replaced takes or gives the terms only if a second disk vouches; see
-// vouching.hpp.
-//
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
 #pragma once
@@ -20,9 +17,7 @@
 #include <functional>
 #include <map>
 
-#include "launch/agreement/dating.hpp"
 #include "launch/agreement/eviction.hpp"
-#include "launch/agreement/vouching.hpp"
 #include "spikemux/scheduler.hpp"
 #include "spikemux/transport.hpp"
 
@@ -31,12 +26,11 @@ namespace spikemux::launch {
 /// Why a member must leave.
 enum class Dismissal : std::uint8_t {
   none,
-  evicted,       ///< The run goes on in a generation without it.
-  outdated,      ///< It has missed an epoch, or its command has been followed by another.
-  displaced,     ///< Another machine has its place in the others' list.
-  only_witness,  ///< It may have been replaced while it waited, and no second disk would know.
-  no_answer,     ///< The timeout has passed, and no majority can go on.
-  no_progress,   ///< Likewise, the progress timeout.
+  evicted,      ///< The run goes on in a generation without it.
+  outdated,     ///< It has missed an epoch, or its command has been followed by another.
+  displaced,    ///< Another machine has its place in the others' list.
+  no_answer,    ///< The timeout has passed, and nobody can be evicted.
+  no_progress,  ///< Likewise, the progress timeout.
 };
 
 /// For the user.
@@ -50,8 +44,8 @@ class Agreement final : private Receiver {
     std::function<Terms(const States& states)> draft = {};
     /// Whether the draft must wait, since a member is about to send a fuller state.
     std::function<bool(const States& states)> is_incomplete = {};
-    /// Sees another member's terms before they become this one's, and that member's `meeting`.
-    std::function<void(const Terms& terms, std::uint64_t meeting)> check = {};
+    /// Sees another member's terms before they become this one's.
+    std::function<void(const Terms& terms)> check = {};
     /// For a member that has started its ranks. It must leave once its latest generation is not theirs.
     std::function<RankHealth()> look_at_ranks = {};
     /// Comes before any other member hears of a generation that this one has entered.
@@ -59,18 +53,10 @@ class Agreement final : private Receiver {
     std::function<void(Machine from, const std::string& objection)> on_objection = {};
     /// Gets the messages that are no MemberState. It must not throw.
     std::function<void(Machine from, ByteView message)> on_other_message = {};
-    /// For how long the member has stood still since the last call.
-    std::function<Duration()> time_slept = {};
-    Vouching::SharesDisk shares_disk = [](Machine /*machine*/) { return false; };
+    /// Whether a machine keeps the run in this one's folder now.
+    std::function<bool(Machine)> shares_disk = [](Machine /*machine*/) { return false; };
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
-    /// For how long the member's command has been going, with all its sleeps.
-    std::function<Duration()> age = {};
-    /// With `age`: whether the command names only options that `states` have.
-    std::function<bool(const States& states)> changes_nothing = {};
-    /// For a member whose folder names no run: MemberState::begun, as its machine remembers it of that one,
-    /// and the age of that memory.
-    std::function<std::pair<Epoch, Duration>(std::uint64_t run)> remembered = {};
   };
 
   /// `transport` has a rank for each machine. The `limits` are for a member that has started its ranks.
@@ -114,13 +100,11 @@ class Agreement final : private Receiver {
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override;
   void look_at_ranks();
+  void find_disk_mates();
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
-  bool is_overtaken_by(Machine machine) const;
-  bool may_be_overtaken() const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
-  void seek_voucher(bool is_tick);
   void lead_or_follow(bool is_tick);
   Eviction::Roll call_roll();
   void draft_terms(const States& present);
@@ -153,16 +137,12 @@ class Agreement final : private Receiver {
   Limits limits_;
   RankHealth ranks_;
   std::map<Machine, MemberState> states_;
-  Vouching vouching_;
-  Dating dating_;
   std::optional<Eviction> eviction_;  // while this member leads, and calls all
   std::vector<Silence> silences_;
   MachineSet unread_;               // the machines whose last message is yet to be considered, in any order
-  MachineSet unasked_;              // likewise, those that are yet to get a new question of `dating_`
   std::map<Machine, bool> untold_;  // those to tell once a link is up, and whether to want an answer
   TimePoint next_tick_;
-  Machine search_width_ = 0;        // how many machines the last tick called in search of a leader
-  std::size_t vouchers_asked_ = 0;  // likewise, in search of a second disk
+  Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   Duration waited_for_silent_{};
   Duration waited_for_slow_{};
   Dismissal dismissal_ = Dismissal::none;

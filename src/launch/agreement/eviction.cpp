@@ -22,18 +22,17 @@ MachineSet united(const MachineSet& some, const MachineSet& others) {
 bool can_all_follow(const History& history, const States& present) {
   return std::ranges::all_of(present, [&](const auto& entry) {
     return !contains(history.latest().machines, entry.first) ||
-           History(entry.second->history).follow(history, entry.first);
+           History(entry.second->history).follow(history);
   });
 }
 
 }  // namespace
 
-Eviction::Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk are_on_own_disk)
+Eviction::Eviction(const MemberState& own, const Limits& limits)
     : own_(own),
       evict_after_(std::max(limits.evict_after.value(), shortest_evict_after)),
       timeout_(limits.timeout),
       needs_first_(limits.needs_first),
-      are_on_own_disk_(std::move(are_on_own_disk)),
       cut_links_(needs_first_ ? 1 : 0) {}
 
 std::optional<History> Eviction::on_tick(const Roll& roll) {
@@ -42,17 +41,17 @@ std::optional<History> Eviction::on_tick(const Roll& roll) {
                   ? Obstacle::none
                   : propose_without(cut_links_.with_further_ends(suspects.all), roll.present).obstacle;
   in_the_way_ = suspects.all;
-  in_majority_for_ = suspects.all.empty() || is_expected() ? in_majority_for_ + tick : Duration();
-  // The votes may have been split, or a voter restarted before its generation ran. Uniting all is of no use
+  in_quorum_for_ = suspects.all.empty() || is_expected() ? in_quorum_for_ + tick : Duration();
+  // Two leaders may have made different proposals. Uniting all is of no use
   // beside a cut link, and would begin every timeout anew.
   const bool must_unite = cut_links_.empty() && !can_all_follow(own_.history, roll.present);
   divided_for_ = must_unite ? divided_for_ + tick : Duration();
   const Duration time_to_settle = std::min(evict_after_, links_return_within);
   if (suspects.due.empty())
     return divided_for_ > time_to_settle ? propose_without({}, roll.present).history : std::nullopt;
-  // What a minority misses says nothing: it may be the one that is cut off.
-  if (in_majority_for_ < time_to_settle) return {};
-  // A machine that fell silent just after the others must not make a majority.
+  // What too few miss says nothing: they may be the ones that are cut off.
+  if (in_quorum_for_ < time_to_settle) return {};
+  // A machine that fell silent just after the others must not be counted.
   return roll.late.empty() ? propose_without(suspects.due, roll.present).history : std::nullopt;
 }
 
@@ -125,7 +124,8 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const S
   if (needs_first_ && contains(left_out, 0)) return {.obstacle = Obstacle::script};
   const History& history = own_.history;
   Generation next{.number = history.latest().number + 1, .machines = {}};
-  bool had_other_disks = false;
+  MachineSet heard;
+  bool has_simulated = false;
   for (const Machine machine : without(history.ran.machines, left_out)) {
     const auto entry = present.find(machine);
     if (!without(cut_links_.cut_from(machine), left_out).empty()) continue;
@@ -133,16 +133,23 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const S
       next.machines.push_back(machine);
     if (entry == present.end()) continue;
     next.number = std::max(next.number, entry->second->history.latest().number + 1);
-    if (entry->second->history.votes) next.voters.push_back(machine);
-    had_other_disks |= entry->second->had_other_disks;
+    heard.push_back(machine);
+    has_simulated |= entry->second->has_simulated;
   }
   const bool keeps_all = next.machines == history.ran.machines;
-  if (keeps_all) next.voters.clear();  // It needs none, so no restart may keep a machine out of it.
   History proposal{history.ran, {std::move(next)}};
-  if (!can_all_follow(proposal, present)) return {.obstacle = Obstacle::no_majority};
-  // They may all have been replaced together, and only those that are left out would know.
-  if (!keeps_all && had_other_disks && are_on_own_disk_(proposal.latest().machines))
-    return {.obstacle = Obstacle::one_folder};
+  if (!can_all_follow(proposal, present) || !(keeps_all || history.can_do_with(heard)))
+    return {.obstacle = Obstacle::too_few};
+  if (!keeps_all && !has_simulated) return {.obstacle = Obstacle::not_begun};
+  const auto has_tried = [&](const auto& entry) {
+    return std::ranges::includes(entry.second->tried_in_vain, proposal.latest().machines);
+  };
+  if (std::ranges::any_of(present, has_tried)) return {.obstacle = Obstacle::tried};
+  // A step would no longer be saved on two disks, which only the user can accept.
+  const auto has_them_all = [&](const auto& entry) {
+    return std::ranges::includes(entry.second->disk_mates, proposal.latest().machines);
+  };
+  if (!keeps_all && std::ranges::any_of(present, has_them_all)) return {.obstacle = Obstacle::one_folder};
   return {std::move(proposal)};
 }
 

@@ -24,14 +24,12 @@ class Eviction {
     MachineSet late;     ///< They count as present, but have missed the last calls.
   };
 
-  using AreOnOwnDisk = std::function<bool(const MachineSet&)>;
-
   /// Keeps `own` by reference. `limits` must have an `evict_after`.
-  Eviction(const MemberState& own, const Limits& limits, AreOnOwnDisk are_on_own_disk);
+  Eviction(const MemberState& own, const Limits& limits);
 
   /// Gives a history with the next generation, once the present one is to be given up.
   std::optional<History> on_tick(const Roll& roll);
-  /// Whether the last tick found machines in the way that a majority can do without.
+  /// Whether the last tick found machines in the way that the others can do without.
   bool is_expected() const { return !in_the_way_.empty() && obstacle_ == Obstacle::none; }
   /// If it found machines in the way that must stay, why they must.
   Obstacle obstacle() const { return obstacle_; }
@@ -68,11 +66,10 @@ class Eviction {
   Duration evict_after_;
   Duration timeout_;
   bool needs_first_;
-  AreOnOwnDisk are_on_own_disk_;
   std::map<Machine, Times> times_;
   CutLinks cut_links_;
   Duration divided_for_{};
-  Duration in_majority_for_{};
+  Duration in_quorum_for_{};
   MachineSet in_the_way_;
   Obstacle obstacle_ = Obstacle::none;
 };

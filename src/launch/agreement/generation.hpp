@@ -1,15 +1,9 @@
-// Which machines of --hosts take part in a command, and the rule that keeps a run from splitting in two.
+// Which machines of --hosts take part in a command.
 //
 // A command begins with all machines. A generation runs only once all its machines have entered it, and a
-// machine is in one at a time. A machine enters one that leaves others out only if that has a majority of the
-// last generation that ran, and of each that the machine has entered since, which may have run without its
-// knowing. So every generation that runs shares a machine with the one before, and that one can never run
-// again. No second round of messages is needed.
-//
-// None of this is on a disk. A launcher that is started anew inherits its predecessor's votes if the machine
-// remembers them, and no epoch has begun since. It is then like that one after a pause. Otherwise it has none
-// until its ranks have loaded their state together with all others. Only those that begin a script's run vote
-// at once.
+// machine is in one at a time. The run's witness lets only one generation save, so the rules here merely keep
+// the launchers from trying in vain, and none of this outlasts a launcher. It takes half of the last
+// generation that ran to leave the others out, and a majority to give up one that has only been entered.
 #pragma once
 
 #include <vector>
@@ -21,7 +15,6 @@ namespace spikemux::launch {
 struct Generation {
   std::uint64_t number = 0;
   MachineSet machines;
-  MachineSet voters = {};  ///< Those of `machines` that had a vote when it was proposed.
   friend auto operator<=>(const Generation&, const Generation&) = default;
 };
 
@@ -29,16 +22,18 @@ struct Generation {
 struct History {
   Generation ran;                        ///< The newest generation known to have run.
   std::vector<Generation> entered = {};  ///< Later generations, oldest first.
-  bool votes = false;
 
   /// Generation 0 has all machines.
   static History blank(Machine machine_count) { return {.ran = {.machines = all_machines(machine_count)}}; }
 
   const Generation& latest() const { return entered.empty() ? ran : entered.back(); }
+  /// Whether these machines may go on without the others.
+  bool can_do_with(const MachineSet& machines) const;
+  /// Whether it has no majority, so that the other half may win the witness's record instead.
+  bool is_contested(const Generation& next) const { return 2 * next.machines.size() <= ran.machines.size(); }
   void learn_that_it_ran(const Generation& generation);
-  /// Takes `machine`, whose history this is, into another's latest generation. False if the rule above
-  /// forbids it.
-  bool follow(const History& other, Machine machine);
+  /// Enters another's latest generation. False if the rules above forbid it.
+  bool follow(const History& other);
 
   friend bool operator==(const History&, const History&) = default;
 };

@@ -34,14 +34,13 @@ enum class Phase : std::uint8_t {
 enum class Stop : std::uint8_t { none, patient, urgent };
 
 /// Why the run cannot go on without the machines that are in its way.
-enum class Obstacle : std::uint8_t { none, no_majority, one_folder, script };
+enum class Obstacle : std::uint8_t { none, too_few, one_folder, script, not_begun, tried };
 
 /// The condition of the ranks that a member has started.
 struct RankHealth {
   Epoch joined = 0;              ///< The newest epoch in which they have joined all others.
   Epoch started = 0;             ///< The newest in which they have loaded their state too.
   bool had_other_disks = false;  ///< Not all machines shared this one's folder then.
-  std::uint64_t meeting = 0;     ///< The last after which they have started. See Meeting::id.
   std::uint64_t intervals = 0;   ///< It rises while they simulate.
   bool are_working = true;       ///< None is paused.
   bool are_starved = false;      ///< One is silent, but only waits for a core.
@@ -52,17 +51,6 @@ struct RankHealth {
   std::optional<Machine> unreachable = {};  ///< Likewise.
 
   bool are_stuck() const { return are_held_up || !are_working || are_starved; }
-};
-
-/// What a machine remembers of the last launcher in a member's folder.
-struct Predecessor {
-  Epoch started = 0;  ///< The newest epoch in which its ranks have loaded their state.
-  std::uint64_t command = 0;
-  History history;
-
-  bool is_outdated_by(const History& later) const {
-    return later.ran != history.ran || later.entered != history.entered;
-  }
 };
 
 struct MemberState {
@@ -80,8 +68,6 @@ struct MemberState {
   bool begins_run = false;     ///< Its command is to make a new run.
   Epoch begun = 0;             ///< The newest epoch that it knows to have begun. An orderly end adds 1.
   Epoch attended = 0;          ///< The newest that its ranks have joined, or that came before its terms.
-  std::uint64_t meeting = 0;   ///< Its command's last, as in RankHealth. 0 before the first.
-  std::optional<TimePoint> begun_at = {};  ///< By this machine's clock. A message has the age.
 
   // Whom it waits for.
   MachineSet missing = {};           ///< The machines that the leader misses.
@@ -91,15 +77,17 @@ struct MemberState {
 
   // For evictions.
   bool has_working_ranks = true;
+  bool has_simulated = false;               ///< So its ranks know the witness, and the run's claim there.
   Duration has_held_up = {};                ///< See RankHealth.
   std::optional<Machine> unreachable = {};  ///< Likewise.
   bool had_other_disks = false;             ///< Likewise.
+  MachineSet disk_mates = {};               ///< If so, those that share its folder, itself included.
   Duration progress_timeout = Duration::max();
   /// Its leader, if a majority can do without the machines that this one waits for.
   std::optional<Machine> evicting_leader = {};
   Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
   bool gives_up = false;
-  std::optional<Predecessor> predecessor = {};  ///< Not sent.
+  MachineSet tried_in_vain = {};  ///< A half that could not go on, until the run has simulated again.
 
   // For CutLinks.
   MachineSet to_call = {};      ///< A leader's followers call these too, which may be ends of cut links.
@@ -107,30 +95,16 @@ struct MemberState {
   MachineSet heard = {};        ///< Those of `missing` that it hears at work.
   bool stands_aside = false;  ///< It has found the most cut links at itself, and leads no more in this wait.
 
-  // For Vouching.
-  bool serves_script = false;     ///< Equal for all members, and not sent.
-  bool has_current_disk = false;  ///< Its machine remembers that the folder is no old one.
-  /// Differs between a machine's processes, and rises whenever the member needs fresh answers.
-  std::uint64_t question = 0;
-  std::uint64_t answer = 0;  ///< The receiver's last question that the member has read.
-  bool needs_voucher = false;
-  /// With a receiver that needs one. That could no longer tell once this member has left the folder.
-  bool shares_disk = false;
-  /// For how long it has stood still since its command began, or since its ranks last simulated with all.
-  Duration slept = {};
-
-  bool has_slept() const { return slept > Duration(); }
-  /// Its command has just been given, so the operator does not take it for replaced.
-  bool is_operators_word() const { return phase < Phase::running && !has_slept(); }
-  bool is_beyond_doubt() const { return serves_script || is_operators_word(); }
   bool has_command_of(const MemberState& other) const {
     return terms && other.terms && terms->command == other.terms->command;
   }
 
   /// Whether this member knows that the run has gone on without `settled`, or to a later command.
   bool outdates(const MemberState& settled) const;
-  /// Its predecessor's, with the vote, if that one could still take part beside `settled`.
-  std::optional<History> inherited_history(const MemberState& settled) const;
+  /// After its ranks have failed in `tried`. Half of the machines may lack some state, or the memory, which
+  /// only their ranks can tell. That must not end a run whose other half may yet come back, so this enters a
+  /// generation of both. False if `tried` was no such half.
+  bool wait_for_other_half(const Generation& tried);
   /// `ranks` work in `generation`.
   void learn_from(const RankHealth& ranks, const Generation& generation);
 

@@ -69,25 +69,19 @@ void Monitor::on_join() {
   const bool is_first = notes_.joined.exchange(communicator_.liveness().epoch) == 0;
   if (is_first && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     job_.on_first_join();
-  job_.on_join(communicator_);
 }
 
 void Monitor::on_start(Step step) {
-  const Epoch epoch = notes_.started = notes_.joined.load();
-  has_other_disks_ = job_.memory && job_.memory->last_noted().epoch >= epoch;
+  const Epoch epoch = notes_.joined;
+  const bool is_first = notes_.started.exchange(epoch) == 0;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
-  if (speaks) job_.note_epochs(epoch, epoch);
+  if (speaks && is_first) job_.on_first_start();
   if (epoch != simulates_in_) check_terms_on_disk();
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
   if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
     if (speaks_for_folder()) remove_drafts_of_report(job_.folder);
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
-  }
-  if (!started_ && speaks && step < job_.gathered_step) {
-    on_notice(fmt::format(
-        "a folder inside {} has come to step {}, but its state cannot be loaded; recomputing from step {}",
-        job_.folder.string(), job_.gathered_step, step));
   }
   first_step_ = step;
   on_saved(step);
@@ -98,7 +92,7 @@ void Monitor::on_start(Step step) {
 }
 
 void Monitor::check_terms_on_disk() {
-  if (!has_other_disks_ || !speaks_for_folder()) return;
+  if (!notes_.has_other_disks || !speaks_for_folder()) return;
   job_.check_folder();
   // A script would end if its own machine left, so mend_scripts_model() has checked that one.
   if (communicator_.rank() != 0 || !job_.is_served)
@@ -112,7 +106,7 @@ void Monitor::check_terms_on_disk() {
 /// For what one rank can do for all that share its folder.
 bool Monitor::speaks_for_folder() const {
   const Rank rank = communicator_.rank();
-  return rank == 0 || (has_other_disks_ && speaks_for_machine(rank, communicator_.machines(), {}));
+  return rank == 0 || (notes_.has_other_disks && speaks_for_machine(rank, communicator_.machines(), {}));
 }
 
 void Monitor::on_interval(Interval /*interval*/) {
@@ -129,7 +123,7 @@ void Monitor::on_saved(Step step) {
 void Monitor::on_notice(const std::string& text) { outbox_.post(text); }
 
 void Monitor::on_failure(const std::exception& error) {
-  if (dynamic_cast<const DiskError*>(&error) == nullptr || !job_.is_disk_dispensable()) return;
+  if (dynamic_cast<const DiskError*>(&error) == nullptr || !is_disk_dispensable()) return;
   const std::lock_guard lock(leaving_);
   stop_watching();
   leave_for(error);
@@ -161,7 +155,7 @@ void Monitor::look_at_disk() {
                         gives_up ? "; giving up" : ""));
   if (!gives_up) return;
   const DiskError error(fmt::format("the disk hangs: it could not {} in {}", wait.what, waited));
-  if (job_.is_disk_dispensable()) leave_for(error);
+  if (is_disk_dispensable()) leave_for(error);
   communicator_.abort(exit_resumable, error.what());
   end_with(outcome_of(error));
 }

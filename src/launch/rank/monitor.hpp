@@ -59,6 +59,7 @@ class Monitor final : public RunObserver {
 
   /// Call it before an epoch's first collective, so that the launcher knows of it before any disk does.
   void on_join();
+  void on_disks(Machine count) override { notes_.has_other_disks = count > 1; }
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;
@@ -71,6 +72,7 @@ class Monitor final : public RunObserver {
   const Histogram& interval_times() const { return interval_times_; }
 
  private:
+  bool is_disk_dispensable() const { return job_.can_be_evicted && notes_.has_other_disks; }
   bool speaks_for_folder() const;
   void watch();
   void stop_watching();
@@ -116,7 +118,6 @@ class Monitor final : public RunObserver {
   bool moving_ = false;
 
   std::atomic<bool> building_{false};
-  std::atomic<bool> has_other_disks_{false};
   std::atomic<bool> started_{false};
   std::atomic<Step> first_step_{max_step};  // of the latest start
   std::atomic<Epoch> simulates_in_{0};

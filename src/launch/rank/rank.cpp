@@ -62,10 +62,7 @@ class RankRun {
  private:
   Outcome build_and_simulate() {
     try {
-      if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) {
-        sync_terms_or_fetch_them();
-        job_.before_joining(*disk_);
-      }
+      if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) sync_terms_or_fetch_them();
       workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
       engine_ = job_.manifest.has_changes()
                     ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()
@@ -81,7 +78,7 @@ class RankRun {
   void sync_terms_or_fetch_them() try {
     sync_terms(*disk_, job_.folder, job_.manifest);
   } catch (const DiskError&) {
-    if (job_.memory && job_.memory->last_noted().epoch != 0) try {
+    if (context_.notes.has_other_disks) try {
         job_.check_folder();
         // If the model is the cause, the machine rejoins, and gets it from another disk.
         monitor_.disk_watch().during("read", model_folder(job_.folder), job_.model.on_unreadable_edges);
@@ -105,8 +102,7 @@ class RankRun {
                        consent.lost_steps,
                        /*needs_final_state=*/false,
                        job_.witness,
-                       job_.manifest.run,
-                       /*demands_new_secret=*/false};  // The launchers do, who also know copied folders.
+                       job_.manifest.run};
     options.left_out = job_.evicted;
     options.witness.accepts_missing_disks = consent.missing_disks;
     options.witness.accepts_new_witness = consent.new_witness;

@@ -17,14 +17,15 @@ struct alignas(64) RankNotes {
   std::atomic<std::uint64_t> intervals{0};
   std::atomic<Step> done_step{0};
   std::atomic<Step> saved_step{0};
-  std::atomic<Epoch> joined{0};    ///< The newest epoch in which it has joined all others.
-  std::atomic<Epoch> started{0};   ///< In which it has loaded its state too, so that nothing was refused.
-  std::atomic<Duration> waited{};  ///< 0 unless it names whom it waits for.
-  std::atomic<bool> misses_others{false};  ///< Those are silent, and not only slow.
-  std::atomic<Machine> unreachable{0};     ///< The machine of Liveness::unreachable, counted from 1.
-  std::atomic<Duration> has_held_up{};     ///< See Liveness.
-  std::atomic<bool> has_reported{false};   ///< The folder's report is of this generation.
-  std::atomic<Stop> stop{Stop::none};      ///< Either side raises it.
+  std::atomic<Epoch> joined{0};   ///< The newest epoch in which it has joined all others.
+  std::atomic<Epoch> started{0};  ///< In which it has loaded its state too, so that nothing was refused.
+  std::atomic<bool> has_other_disks{false};  ///< Not all machines shared its folder then.
+  std::atomic<Duration> waited{};            ///< 0 unless it names whom it waits for.
+  std::atomic<bool> misses_others{false};    ///< Those are silent, and not only slow.
+  std::atomic<Machine> unreachable{0};       ///< The machine of Liveness::unreachable, counted from 1.
+  std::atomic<Duration> has_held_up{};       ///< See Liveness.
+  std::atomic<bool> has_reported{false};     ///< The folder's report is of this generation.
+  std::atomic<Stop> stop{Stop::none};        ///< Either side raises it.
 
   bool is_starved() const {
     return launch::is_starved(pid, std::chrono::steady_clock::now() - last_sign.load());

@@ -56,26 +56,6 @@ Digest own_binding() {
   return checksum(std::as_bytes(std::span(cores)), checksum(text_bytes(this_host_name()), this_boot()));
 }
 
-/// A job restarts no rank, so the rank's own memory will do.
-class RanksMemory final : public MachineMemory {
- public:
-  void note(Save save) override {
-    const std::lock_guard lock(mutex_);
-    save_ = save;
-  }
-  Save last_noted() override {
-    const std::lock_guard lock(mutex_);
-    return save_;
-  }
-  void note_claims(const Claims& claims) override { claims_ = claims; }
-  Claims claims() override { return claims_; }
-
- private:
-  std::mutex mutex_;
-  Save save_;
-  Claims claims_{};
-};
-
 class StartedRank {
  public:
   StartedRank(Request request, TaskEnvironment task) : request_(std::move(request)), task_(std::move(task)) {}
@@ -266,7 +246,6 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    session_->set_memory(std::make_shared<RanksMemory>());
     const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());

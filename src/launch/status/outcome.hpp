@@ -21,6 +21,7 @@ struct Outcome {
   bool in_order = false;              ///< All ranks ended together, with a report.
   std::vector<Machine> missing = {};  ///< See MachinesMissing.
   bool timed_out = false;             ///< It has waited in vain for another process.
+  bool is_of_ranks = false;           ///< A rank has returned it to its launcher.
 };
 
 /// The user asked for a stop, and there was no way to save first.

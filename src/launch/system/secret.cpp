@@ -41,14 +41,6 @@ Bytes read_secret(const Path& file) {
   return {bytes.begin(), bytes.end()};
 }
 
-Digest trace_of_secret_file(const Path& file) {
-  return checksum(text_bytes(absolute(file).lexically_normal().native()));
-}
-
-std::set<Digest> traces_of_secret(ByteView secret, const Path& file) {
-  return {few_bits_of(secret), trace_of_secret_file(file)};
-}
-
 bool is_readable_by_all(const Path& file) {
   using std::filesystem::perms;
   Path path = resolved(file);

@@ -1,9 +1,6 @@
 // The run's secret, and ids from the system's randomness.
 #pragma once
 
-#include <set>
-
-#include "base/secrets.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
@@ -18,9 +15,8 @@ Bytes random_secret();
 /// guessing, or if every user can read them.
 Bytes read_secret(const Path& file);
 
-Digest trace_of_secret_file(const Path& file);
-/// What shows that a secret is not new: its text, or its file, which old machines may read again.
-std::set<Digest> traces_of_secret(ByteView secret, const Path& file);
+/// For places that every user can see. So few bits cannot confirm a guessed secret.
+inline Digest few_bits_of(ByteView secret) { return checksum(secret) & 0xffff; }
 
 /// Judges by the file's permissions and those of all folders above it.
 bool is_readable_by_all(const Path& file);

@@ -5,9 +5,7 @@ spikemux_set_flags(generation_simulation)
 target_link_libraries(generation_simulation PRIVATE simulated_world)
 
 add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300)
-# Of 3,000 seeds, only the first and last of these catch a launcher that forgets an unfinished vote.
-add_test(NAME simulation.RemembersUnfinishedVotes COMMAND generation_simulation 1947 11)
 add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
 add_test(NAME simulation.ReplacedMachinesLoseNoStep COMMAND generation_simulation successions 600)
-set_tests_properties(simulation.AgreesOnGenerations simulation.RemembersUnfinishedVotes simulation.EvictsAmongManyMachines
+set_tests_properties(simulation.AgreesOnGenerations simulation.EvictsAmongManyMachines
                      simulation.ReplacedMachinesLoseNoStep PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -137,19 +137,28 @@ std::uint64_t Fleet::step_found_by(const Generation& generation) const {
 /// Whether the generation's epoch holds the run, now or still.
 bool Fleet::claim(const Generation& generation) {
   const Epoch epoch = nodes_[generation.machines.front()].process->notes->joined;
-  if (epoch > claimed_in_ && step_found_by(generation) >= record->saved_step) {
-    claimed_in_ = epoch;
-    record->claim = {this, epoch};
+  const std::pair<const Fleet*, Epoch> own(this, epoch);
+  if (record->claim == own) return true;
+  bool is_start = true, knows_claim = false;
+  for (const Machine machine : generation.machines) {
+    is_start &= nodes_[machine].process->claim.second == 0;
+    knows_claim |= nodes_[machine].process->claim == record->claim;
   }
-  return !record->is_asked || record->claim == std::pair<const Fleet*, Epoch>(this, epoch);
+  if (record->is_asked && (!(is_start || knows_claim) || step_found_by(generation) < record->saved_step))
+    return false;
+  record->claim = own;
+  for (const Machine machine : generation.machines) nodes_[machine].process->claim = own;
+  note_winner(generation);
+  return true;
 }
 
 void Fleet::refuse(const Generation& generation) {
-  const std::string text = fmt::format("the witness refuses {}", describe(generation));
-  timeline_.trace(Detail::events, "{}", text);
-  if (!on_loss) timeline_.fail("saved: " + text);
+  timeline_.trace(Detail::events, "the witness refuses {}", describe(generation));
   ++record->refusals;
-  for (const Machine machine : generation.machines) crash(machine);
+  for (const Machine machine : generation.machines) {
+    nodes_[machine].process->is_refused = true;
+    nodes_[machine].process->works_in.reset();
+  }
 }
 
 void Fleet::join(const Generation& generation) {
@@ -162,12 +171,16 @@ void Fleet::join(const Generation& generation) {
     process.had_other_disks =
         !std::ranges::all_of(generation.machines, std::bind_front(&Fleet::shares_disk, this, machine));
   }
+  if (!History{ran_}.is_contested(generation) && generation.number > ran_.number) note_winner(generation);
+}
+
+void Fleet::note_winner(const Generation& generation) {
   if (generation == ran_) return;
   timeline_.trace(Detail::events, "{} runs", describe(generation));
   const std::string change = fmt::format("{} runs after {}", describe(generation), describe(ran_));
   const std::size_t left_out = without(ran_.machines, generation.machines).size();
   if (left_out > 0 && generation.number <= ran_.number) timeline_.fail("order: " + change);
-  if (2 * left_out >= ran_.machines.size()) timeline_.fail("minority: " + change);
+  if (2 * left_out > ran_.machines.size()) timeline_.fail("minority: " + change);
   ran_ = generation;
   ++generations_run_;
 }
@@ -176,8 +189,6 @@ void Fleet::begin_epoch(Machine machine, Epoch epoch) {
   Node& node = nodes_[machine];
   node.folder.epoch = epoch;
   node.snapshots.push_back(node.folder);
-  node.note = {epoch, epoch, node.note.value_or(Note()).votes};
-  if (node.note->votes) node.note->votes->started = epoch;
   if (is_alive(machine)) node.process->notes->started = node.process->notes->joined = epoch;
 }
 

@@ -17,7 +17,8 @@ class Fleet {
     std::unique_ptr<launch::RankNotes> notes;
     bool had_other_disks = false;
     bool has_new_ranks = false;
-    Duration slept{};  ///< Since its SleepWatch was last asked.
+    bool is_refused = false;
+    std::pair<const Fleet*, Epoch> claim = {};  ///< The last that it has won.
 
     // Set by faults.
     Duration reads_for{};  ///< Before it meets the others.
@@ -32,13 +33,6 @@ class Fleet {
     MachineSet missed_at_start;
   };
 
-  /// See MachineNote.
-  struct Note {
-    Epoch begun = 0;
-    Epoch in_folder = 0;
-    std::optional<launch::Predecessor> votes = {};  ///< See VoteNote.
-  };
-
   struct Folder {
     bool has_run = false;
     Epoch epoch = 0;
@@ -50,7 +44,6 @@ class Fleet {
     launch::Limits limits;
     Folder folder;
     std::vector<Folder> snapshots;  ///< From the start of each epoch.
-    std::optional<Note> note;       ///< A reboot takes it.
     std::optional<Machine> disk;    ///< Machines with the same one share their folder.
     std::uint64_t messages = 0;
   };
@@ -69,7 +62,7 @@ class Fleet {
   Fleet(Timeline& timeline, Machine count, const launch::Limits& limits);
 
   std::shared_ptr<Record> record = std::make_shared<Record>();
-  /// Without it, a loss fails the story, and so does a refusal by the witness.
+  /// Without it, a loss fails the story.
   std::function<void()> on_loss;
 
   /// Does nothing if the machine has a launcher.
@@ -105,6 +98,7 @@ class Fleet {
   bool claim(const launch::Generation& generation);
   void refuse(const launch::Generation& generation);
   void join(const launch::Generation& generation);
+  void note_winner(const launch::Generation& generation);
   void begin_epoch(Machine machine, Epoch epoch);
   void save(const launch::Generation& generation);
   std::vector<Route> cuts_in(const launch::Generation& generation) const;
@@ -118,7 +112,6 @@ class Fleet {
   launch::Generation ran_;
   Epoch epoch_ = 0;
   std::uint64_t saved_step_ = 0;
-  Epoch claimed_in_ = 0;
   unsigned generations_run_ = 0;
 };
 

@@ -50,31 +50,19 @@ class Fleet::Launcher final : Receiver {
 
   MemberState first_state() {
     const Folder& folder = node_.folder;
-    const bool has_note = folder.has_run && node_.note;
-    const Note note = has_note ? *node_.note : Note();
     return {.history = History::blank(fleet_.machines_.count()),
             .run = folder.has_run ? run_id : 0,
-            .begun = std::max(folder.epoch, note.begun),
-            .predecessor = note.votes,
-            .has_current_disk = has_note && folder.epoch >= note.in_folder};
+            .begun = folder.epoch};
   }
 
   std::optional<MemberState> start() {
     connect();
-    Agreement agreement(
-        *transport_, *process_.scheduler, first_state(),
-        {.draft =
-             [](const States& /*states*/) {
-               return Terms{run_id, 1, Bytes(1)};
-             },
-         .on_entering =
-             [this](const History& history) {
-               if (node_.note && node_.note->votes && node_.note->votes->is_outdated_by(history))
-                 node_.note->votes.reset();
-             },
-         .time_slept = [this] { return std::exchange(process_.slept, {}); },
-         .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_),
-         .age = [this, began = now()] { return now() - began; }});
+    Agreement agreement(*transport_, *process_.scheduler, first_state(),
+                        {.draft =
+                             [](const States& /*states*/) {
+                               return Terms{run_id, 1, Bytes(1)};
+                             },
+                         .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)});
     const MemberState& own = agreement.own();
     StartClock clock(now());
     const auto turn_until = [&](const auto& is_done) {
@@ -92,12 +80,8 @@ class Fleet::Launcher final : Receiver {
     if (goes_on) agreement.set_phase(Phase::running);
     hang_up();
     if (!goes_on) return {};
-    MemberState state = own;
-    node_.note = {
-        state.begun, node_.folder.epoch,
-        Predecessor{state.history.votes ? state.attended : 0, state.terms.value().command, state.history}};
     node_.folder.has_run = true;
-    return state;
+    return own;
   }
 
   bool turn(Agreement& agreement) {
@@ -120,20 +104,17 @@ class Fleet::Launcher final : Receiver {
       ranks.had_other_disks = process_.had_other_disks;
       return ranks;
     };
-    const auto keep = [&](const History& history) {
-      if (node_.note && node_.note->votes) node_.note->votes->history = history;
-      state.history = history;
-    };
+    const auto keep = [&](const History& history) { state.history = history; };
     keep(state.history);
     const auto goes_on = [&] {
-      return process_.dismissal == Dismissal::none && state.history.latest() == generation;
+      return process_.dismissal == Dismissal::none && state.history.latest() == generation &&
+             !process_.is_refused;
     };
     while (goes_on()) {  // once for each agreement process
       connect();
       Agreement agreement(*transport_, *process_.scheduler, state,
                           {.look_at_ranks = look,
                            .on_entering = keep,
-                           .time_slept = [this] { return std::exchange(process_.slept, {}); },
                            .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)},
                           node_.limits);
       while (goes_on() && !std::exchange(process_.agreement_process_dies, false)) turn(agreement);
@@ -142,6 +123,8 @@ class Fleet::Launcher final : Receiver {
       fleet_.timeline_.sleep(fleet_.timeline_.chance().spread(1ms, 200ms));  // meanwhile the ranks live on
     }
     state.learn_from(look(), generation);
+    if (std::exchange(process_.is_refused, false) && !state.wait_for_other_half(generation))
+      process_.dismissal = Dismissal::outdated;
   }
 
   Fleet& fleet_;

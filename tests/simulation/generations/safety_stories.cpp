@@ -75,7 +75,6 @@ class RandomFaults final : public Unrest {
     } else {
       if (kind == 6) struck.steps_to_live = chance_.spread(1, 200);
       if (kind > 6) fleet_.crash(machine);
-      if (kind > 6 && chance_.one_in(2)) fleet_[machine].note.reset();
       if (kind > 7) spoil_disk(machine);
       start_later(machine);
     }
@@ -143,7 +142,6 @@ class Replacement final : public Unrest {
     const auto lost = static_cast<Machine>(chance_.between(1, disks - 1));
     for (const Machine machine : others) {
       start_later(machine);
-      if (chance_.one_in(2)) fleet_[machine].note.reset();
       if (fleet_[machine].disk == lost) fleet_[machine].folder = old;
     }
   }

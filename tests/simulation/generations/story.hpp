@@ -59,6 +59,8 @@ MakeStory story_of_replacement;
 MakeStory story_of_evictions;
 /// Too few machines are left or come, and all give up in time.
 MakeStory story_of_giving_up;
+/// Half of the machines go on, and never both halves. If neither can, they wait for each other.
+MakeStory story_of_halves;
 /// Two links are cut. Their common end goes, whether or not it leads, or else one end of each.
 MakeStory story_of_two_cuts;
 /// While the witness is away, only a machine that is lost meanwhile is evicted.

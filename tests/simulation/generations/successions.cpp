@@ -14,7 +14,7 @@ constexpr Duration timeout = 60s;
 /// What the machines were doing when they were replaced.
 enum class Old : std::uint8_t { simulating, resuming, switched_off };
 /// What becomes of one of the disks that stay.
-enum class Fate : std::uint8_t { intact, lost, put_back, put_back_with_memory };
+enum class Fate : std::uint8_t { intact, lost, put_back };
 
 /// The story's own fleet has the replaced machines. A second one has their successors, and the machines that
 /// stay move between the two.
@@ -79,7 +79,7 @@ class SuccessionStory final : public Story {
   /// Nobody ends the replaced machines, and the user gives no word.
   void run_with_successors() {
     silence_witness();
-    for (const Machine machine : staying_) move(fleet_[machine], later_[machine]);
+    for (const Machine machine : staying_) later_[machine].folder = fleet_[machine].folder;
     std::ranges::for_each(all_, std::bind_front(&Fleet::start, &later_));
     timeline_.sleep(plan_.spread(1s, 3 * timeout));
     std::ranges::for_each(all_, std::bind_front(&Fleet::crash, &later_));
@@ -89,32 +89,22 @@ class SuccessionStory final : public Story {
     for (const Machine machine : staying_) {
       Fleet::Node& node = fleet_[machine];
       const Fate fate = node.disk == bad_disk_ ? fate_ : Fate::intact;
-      const bool is_rebooted = !plan_.one_in(4);
-      if (fate == Fate::put_back_with_memory) continue;
       const Fleet::Folder earlier = node.folder;
-      move(later_[machine], node);
+      node.folder = later_[machine].folder;
       if (fate != Fate::intact) node.folder = fate == Fate::lost ? Fleet::Folder() : earlier;
-      if (is_rebooted) node.note.reset();
     }
     const Duration away = timeline_.now() - left_at_;
     for (const Machine machine : replaced_) {
       if (are_paused_) {
-        process(machine).slept = away;
         timeline_.after(0s, [this, machine] { timeline_.unpause(process(machine)); });
       } else if (!evicts_ && away > timeout) {
         fleet_.crash(machine);  // Its ranks have given up.
       }
       if (old_ != Old::switched_off) continue;
-      fleet_[machine].note.reset();
       fleet_.start(machine);
     }
-    if (!has_new_secret_) fleet_.heal(routes_around(replaced_));
+    if (!stay_cut_off_) fleet_.heal(routes_around(replaced_));
     std::ranges::for_each(staying_, std::bind_front(&Fleet::start, &fleet_));
-  }
-
-  static void move(const Fleet::Node& from, Fleet::Node& to) {
-    to.folder = from.folder;
-    to.note = from.note;
   }
 
   Chance& plan_;
@@ -122,12 +112,12 @@ class SuccessionStory final : public Story {
   bool evicts_ = plan_.one_in(2);
   Old old_ = plan_.pick({Old::simulating, Old::resuming, Old::switched_off});
   bool are_paused_ = plan_.one_in(3) && old_ != Old::switched_off;
-  Fate fate_ = plan_.pick({Fate::intact, Fate::lost, Fate::put_back, Fate::put_back_with_memory});
+  Fate fate_ = plan_.pick({Fate::intact, Fate::lost, Fate::put_back});
   std::uint64_t backed_up_disks_ = plan_.bits();  // Their successors bring a copy of the folder.
   Machine bad_disk_ = 0;
   MachineSet replaced_;
   MachineSet staying_;
-  bool has_new_secret_ = plan_.one_in(4);
+  bool stay_cut_off_ = plan_.one_in(4);
   Duration left_at_{};
 };
 

@@ -181,11 +181,6 @@ class TwoCuts final : public Story {
       fleet_.cut({{one, other}, {other, one}});
     }
     const Duration for_both = 2 * (evict_after_ + 2 * longest_eviction);
-    if (all_.size() == 4) {
-      expect(for_both + 2 * timeout_, "all to give up",
-             [&] { return std::ranges::none_of(all_, std::bind_front(&Fleet::is_alive, &fleet_)); });
-      return;
-    }
     expect_progress(for_both, "two cut links without a common end");
     if (fleet_.ran().machines.size() + 2 != all_.size())
       timeline_.fail("eviction: two cuts cost three machines");
@@ -215,7 +210,7 @@ class GivingUp final : public Story {
  private:
   void plot() override {
     start_all();
-    lose_half();
+    lose_most();
     resume_without(some_machines(chance_.between(1, all_.size() - 1)));
     start_all();
   }
@@ -232,11 +227,11 @@ class GivingUp final : public Story {
     timeline_.sleep(timeout_ - 2 * tick);
     if (alive() != machines) timeline_.fail("patience: a machine gives up too early");
     expect(slack, "all to give up", [&] { return alive().empty(); });
-    if (fleet_.saved_step() != saved) timeline_.fail("majority: too few machines have gone on");
+    if (fleet_.saved_step() != saved) timeline_.fail("half: too few machines have gone on");
   }
 
-  void lose_half() {
-    const MachineSet lost = some_machines((all_.size() + 1) / 2);
+  void lose_most() {
+    const MachineSet lost = some_machines(all_.size() == 2 ? 1 : all_.size() / 2 + 1);
     const bool hang = chance_.one_in(2);
     for (const Machine machine : lost)
       hang ? void(process(machine).disk_hangs = true) : fleet_.crash(machine);
@@ -287,7 +282,56 @@ class Large final : public Story {
   }
 };
 
+class Halves final : public Story {
+ public:
+  explicit Halves(Timeline& timeline)
+      : Story{timeline, static_cast<Machine>(2 * timeline.chance().between(2, 4)),
+              timeline.chance().spread(2s, 15s)} {}
+
+ private:
+  void plot() override {
+    start_all();
+    MachineSet half = all_;
+    while (2 * half.size() > all_.size()) half = without(half, {chance_.pick(half)});
+    const std::uint64_t kind = chance_.below(3);
+    if (kind == 0) {
+      for (const Machine machine : half) fleet_.crash(machine);
+      expect_eviction(half, evict_after_ + longest_eviction, "the loss of a rack");
+    } else {
+      kind == 1 ? cut_between(half) : fail_on_both_sides_of(half);
+    }
+  }
+
+  void cut_between(const MachineSet& half) {
+    fleet_.cut(routes_around(half));
+    expect_progress(std::max<Duration>(evict_after_, 3s) + longest_eviction, "a cut between two racks");
+    const Generation winner = fleet_.ran();
+    timeline_.sleep(chance_.spread(1ms, evict_after_));
+    fleet_.heal(routes_around(half));
+    const MachineSet losers = without(all_, winner.machines);
+    expect(timeout_ + longest_eviction, "the other rack to leave",
+           [&] { return std::ranges::none_of(losers, std::bind_front(&Fleet::is_alive, &fleet_)); });
+    expect_progress(1s, "that");
+    if (fleet_.ran() != winner) timeline_.fail("halves: the loser has disturbed the winner");
+  }
+
+  /// As if each lacked some state.
+  void fail_on_both_sides_of(const MachineSet& half) {
+    fleet_.cut(routes_around(half));
+    const std::uint64_t saved = std::exchange(fleet_.record->saved_step, ~std::uint64_t{0});
+    expect(std::max<Duration>(evict_after_, 3s) + longest_eviction, "both racks to try",
+           [&] { return fleet_.record->refusals == 2; });
+    timeline_.sleep(chance_.up_to(evict_after_));
+    fleet_.record->saved_step = saved;
+    fleet_.heal(routes_around(half));
+    expect_eviction({}, timeout_, "the end of the cut");
+    if (fleet_.record->refusals > 2) timeline_.fail("halves: one has tried twice");
+  }
+};
+
 }  // namespace
+
+std::unique_ptr<Story> story_of_halves(Timeline& timeline) { return std::make_unique<Halves>(timeline); }
 
 std::unique_ptr<Story> story_of_evictions(Timeline& timeline) {
   return std::make_unique<Evictions>(timeline);

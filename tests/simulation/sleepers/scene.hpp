@@ -105,7 +105,6 @@ class Scene {
   void shorten_list(Machine count) {
     plan_.machines = Machines::in_blocks(names_of(count), plan_.exchange.placement.processes());
   }
-  void set_secret(Digest trace) { network_.secret = trace; }
   static void empty_disk(Box& box) { *box.volume = {}; }
 
   std::function<void(Process&, Stage)> on_stage = [](Process&, Stage) {};

@@ -3,15 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/reading.hpp"
-#include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/checked_json.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -58,91 +55,6 @@ bool has_another_list(const Path& folder, const HostOptions& own) try {
          read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != own.hosts;
 } catch (const ReadFailure&) {  // which is no reason to remove any
   return false;
-}
-
-/// Calls `visit` with each field that `earlier` has.
-template <class Each, class Visit>
-void for_each_key(Each& standing, Visit visit) {
-  visit("listed", standing.listed);
-  visit("places", standing.places);
-  visit("evicted", standing.evicted);
-  visit("tried", standing.tried);
-  visit("epoch", standing.epoch);
-  visit("joined", standing.joined);
-  visit("joined_itself", standing.joined_itself);
-  visit("missed", standing.missed);
-  visit("secret", standing.secret);
-  visit("at_rest", standing.is_at_rest);
-  visit("copy", standing.is_copy);
-}
-
-template <class Each, class Visit>
-void for_each_key_of_meeting(Each& meeting, Visit visit) {
-  visit("id", meeting.id);
-  visit("epoch", meeting.epoch);
-  visit("disk", meeting.disk);
-  visit("disks", meeting.disks);
-  visit("secret", meeting.secret);
-  visit("inherited", meeting.is_inherited);
-}
-
-/// It takes the place of an earlier note of the same meeting, which can only be the last.
-void add_meeting(Json& file, const Meeting& meeting) {
-  Json& all = file["meetings"];
-  if (all.empty() || all.back().at("id") != meeting.id) all.push_back(Json::object());
-  for_each_key_of_meeting(meeting, [&](const char* key, const auto& field) { all.back()[key] = field; });
-}
-
-std::vector<Meeting> meetings_in(const Json& file, Epoch first, bool is_copy) {
-  std::vector<Meeting> meetings;
-  for (const Json& each : file.value("meetings", Json::array())) {
-    Meeting meeting;
-    for_each_key_of_meeting(meeting, [&](const char* key, auto& field) { each.at(key).get_to(field); });
-    meeting.is_inherited |= is_copy;
-    if (meeting.epoch >= first) meetings.push_back(std::move(meeting));
-  }
-  return meetings;
-}
-
-/// Machines that share a folder each note a meeting, and a crash can come between them.
-void merge_meetings(std::vector<Meeting>& latest, const std::vector<Meeting>& others) {
-  for (const Meeting& other : others) {
-    auto same = std::ranges::find(latest, other.id, &Meeting::id);
-    if (same == latest.end()) same = latest.insert(latest.begin(), other);
-    same->disks = std::max(same->disks, other.disks);
-    same->is_inherited &= other.is_inherited;
-  }
-}
-
-/// Empty if the file is damaged.
-Standing standing_in(const Path& file, Epoch epoch) try {
-  const Json json = parse_checked(read_file(file).value_or(""), format_version);
-  const std::string hosts = json.at("hosts");
-  const Digest identity = identity_of(file.parent_path());
-  Standing latest{
-      .listed = static_cast<Machine>(std::ranges::count(hosts, ',') + (hosts.ends_with(',') ? 0 : 1)),
-      .places = {json.at("host_index").get<Machine>()},
-      .evicted = json.value("evicted", MachineSet()),
-      .tried = json.value("tried", std::set<MachineSet>()),
-      .epoch = epoch,
-      .joined = json.value("joined", Epoch()),
-      .secret = json.value("secret", SecretTraces{trace_of_secret_file(path_from(json.at("secret_file")))}),
-      .is_copy = json.value("folder", identity) != identity};
-  latest.meetings = meetings_in(json, epoch, latest.is_copy);
-  if (!json.contains("earlier") || json["earlier"].at("epoch") != epoch) return latest;
-  Standing earlier;
-  for_each_key(earlier, [&](const char* key, auto& field) { json["earlier"].at(key).get_to(field); });
-  earlier.joined = std::max(earlier.joined, latest.joined);
-  earlier.joined_itself = latest.is_copy ? 0 : std::max(earlier.joined_itself, latest.joined);
-  earlier.is_copy |= latest.is_copy;
-  earlier.meetings = std::move(latest.meetings);
-  if (!latest.evicted.empty()) latest.tried.insert(latest.evicted);
-  if (earlier.listed == latest.listed) earlier.tried.merge(latest.tried);
-  return earlier;
-} catch (const FormatError&) {
-  return {};
-} catch (const Json::exception&) {
-  return {};
 }
 
 }  // namespace
@@ -197,11 +109,19 @@ void refuse_forgotten_list(const Path& folder) {
                   folder.string()));
 }
 
-std::string recall_hosts(const Path& folder) try {
-  const std::vector<Path> files = machine_files(folder);
-  return files.empty() ? "" : read_host_options(files.front()).value_or(HostOptions()).hosts;
+bool has_machine_file(const Path& folder, Machine index) { return is_there(machine_file(folder, index)); }
+
+Epoch recall_begun(const Path& folder, const HostOptions& host_options) try {
+  std::optional<std::string> text = read_file(machine_file(folder, host_options.index.value_or(0)));
+  if (!text) {
+    if (const std::vector<Path> files = machine_files(folder); !files.empty())
+      text = read_file(files.front());
+  }
+  return text ? parse_checked(*text, format_version).value("begun", Epoch()) : 0;
+} catch (const FormatError&) {
+  return 0;
 } catch (const ReadFailure&) {
-  return {};
+  return 0;
 }
 
 Options recall_own_options(const Path& folder, const HostOptions& host_options) try {
@@ -226,72 +146,22 @@ void forget_other_machines(const Path& folder, const HostOptions& host_options, 
   }
 }
 
-void remember_host_options(const Path& folder, const MachineCommand& command, const Standing& found,
-                           EarlierFiles& earlier, Disk& disk) {
+void remember_host_options(const Path& folder, const MachineCommand& command, EarlierFiles& earlier,
+                           Disk& disk) {
   const HostOptions& host_options = command.host_options;
   if (has_another_list(folder, host_options)) forget_other_machines(folder, host_options, earlier, disk);
   if (host_options.hosts.empty()) return;
-  Json json = {{"format", format_version},
-               {"hosts", host_options.hosts},
-               {"host_index", host_options.index.value()},
-               {"secret_file", json_of_path(absolute(host_options.secret_file))},
-               {"options", own_part(command.options)},
-               {"secret", command.secret},
-               {"folder", identity_of(folder)}};
-  if (found.disks > 1 || found.missed != 0)
-    for_each_key(found, [&](const char* key, const auto& field) { json["earlier"][key] = field; });
-  for (const Meeting& meeting : found.meetings) add_meeting(json, meeting);
+  const Json json = {{"format", format_version},
+                     {"hosts", host_options.hosts},
+                     {"host_index", host_options.index.value()},
+                     {"secret_file", json_of_path(absolute(host_options.secret_file))},
+                     {"options", own_part(command.options)},
+                     {"begun", command.begun}};
   const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
   if (is_known_to_hold(file, text)) return;
   earlier.keep(file);
   replace_file(file, text, disk);
-}
-
-void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
-                          const History& history, const Meeting* joined) try {
-  const Path file = machine_file(folder, host_options.index.value());
-  const std::string before = read_file(file).value_or("");
-  Json json = parse_checked(before, format_version);
-  for (const char* key : {"evicted", "tried"}) json.erase(key);
-  const auto evicted_in = [&](const Generation& each) {
-    return without(all_machines(listed), each.machines);
-  };
-  if (!evicted_in(history.ran).empty()) json["evicted"] = evicted_in(history.ran);
-  for (const Generation& each : history.entered) json["tried"].push_back(evicted_in(each));
-  if (joined != nullptr) {
-    json["joined"] = joined->epoch;
-    add_meeting(json, *joined);
-  }
-  if (const std::string text = checked_text(json); text != before) replace_file(file, text, disk);
-} catch (const FormatError&) {  // A folder that has lost the file is judged more strictly.
-}
-
-Standing recall_standing(const Path& folder, Epoch epoch) {
-  const std::vector<Path> files = machine_files(folder);
-  std::vector<Standing> all;
-  for (const Path& file : files) {
-    Standing each = standing_in(file, epoch);
-    // A folder that all share knows all, and a thousand machines must not each read a thousand files.
-    if (each.listed == files.size() && each.joined == 0 && each.missed == 0 && each.tried.empty() &&
-        each.meetings.empty())
-      return {.listed = each.listed, .places = all_machines(each.listed), .epoch = epoch};
-    if (each.listed != 0 || each.missed != 0 || !each.meetings.empty()) all.push_back(std::move(each));
-  }
-  if (all.empty()) return {.epoch = epoch};
-  Standing standing = std::ranges::max(
-      all, {}, [](const Standing& each) { return std::tuple(each.joined, each.evicted.size()); });
-  std::set<Machine> places;
-  for (const Standing& each : all) {
-    standing.missed = std::max(standing.missed, each.missed);
-    standing.is_copy &= each.is_copy;  // Machines may see one folder differently.
-    merge_meetings(standing.meetings, each.meetings);
-    if (each.listed != standing.listed) continue;
-    places.insert(each.places.begin(), each.places.end());
-    if (each.joined == standing.joined) standing.tried.insert(each.tried.begin(), each.tried.end());
-  }
-  standing.places.assign(places.begin(), places.lower_bound(standing.listed));
-  return standing;
 }
 
 }  // namespace spikemux::launch

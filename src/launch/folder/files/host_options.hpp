@@ -1,14 +1,12 @@
-// DIR/machine-N.json: a machine's place in --hosts, its own options and its folder's standing, kept for
-// `resume`.
+// DIR/machine-N.json: a machine's place in --hosts and its own options, kept for `resume`.
 #pragma once
 
 #include <optional>
 #include <string>
 
-#include "base/rivals.hpp"
-#include "launch/agreement/generation.hpp"
 #include "launch/folder/files/options.hpp"
 #include "launch/folder/files/take_back.hpp"
+#include "spikemux/communicator.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/machines.hpp"
 
@@ -31,8 +29,9 @@ HostOptions recall_host_options(const Path& folder, HostOptions given);
 /// For a command without --hosts. Throws InputError if the folder has lost the file that would give them.
 void refuse_forgotten_list(const Path& folder);
 
-/// The list that the folder remembers, if any.
-std::string recall_hosts(const Path& folder);
+bool has_machine_file(const Path& folder, Machine index);
+/// MachineCommand::begun, of this machine or else of any. 0 if no file tells it.
+Epoch recall_begun(const Path& folder, const HostOptions& host_options);
 
 /// Those that may differ between machines, for which a shared run.json has only one place.
 Options recall_own_options(const Path& folder, const HostOptions& host_options);
@@ -45,18 +44,11 @@ void forget_other_machines(const Path& folder, const HostOptions& host_options, 
 struct MachineCommand {
   HostOptions host_options;
   Options options;
-  SecretTraces secret;
+  Epoch begun = 0;  ///< See MemberState. It may be later than the folder's mark.
 };
 
-/// Also forgets the files of other lists of machines. The folder keeps the standing that the command has
-/// `found` until it has a mark of another epoch.
-void remember_host_options(const Path& folder, const MachineCommand& command, const Standing& found,
-                           EarlierFiles& earlier, Disk& disk);
-
-/// Before this machine joins the latest generation of `history`, and when it has `joined` a meeting.
-void remember_generations(Disk& disk, const Path& folder, const HostOptions& host_options, Machine listed,
-                          const History& history, const Meeting* joined = nullptr);
-/// As much of it as these files tell, if the folder's mark has that `epoch`.
-Standing recall_standing(const Path& folder, Epoch epoch);
+/// Also forgets the files of other lists of machines.
+void remember_host_options(const Path& folder, const MachineCommand& command, EarlierFiles& earlier,
+                           Disk& disk);
 
 }  // namespace spikemux::launch

@@ -44,8 +44,6 @@ Json json_of(const Manifest& manifest) {
   }
   if (const auto& end = manifest.script_end)
     json["script_end"] = {{"entries", end->entries}, {"step", end->step}};
-  for (const Digest trace : manifest.used_secrets) json["used_secrets"].push_back(hex(trace));
-  for (const Digest trace : manifest.barred_secrets) json["barred_secrets"].push_back(hex(trace));
   if (manifest.has_host_list) json["host_list"] = true;
   if (manifest.witness_key != 0) json["witness_key"] = hex(manifest.witness_key);
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
@@ -127,10 +125,6 @@ Manifest manifest_from(std::string_view text) try {
   manifest.slice_steps = json.value("slice_steps", Step());
   if (const auto end = json.find("script_end"); end != json.end())
     manifest.script_end = {end->at("entries"), end->at("step")};
-  for (const Json& trace : json.value("used_secrets", Json::array()))
-    manifest.used_secrets.insert(from_hex(trace));
-  for (const Json& trace : json.value("barred_secrets", Json::array()))
-    manifest.barred_secrets.insert(from_hex(trace));
   manifest.has_host_list = json.value("host_list", false);
   manifest.witness_key = digest_under("witness_key", json).value_or(0);
   manifest.earlier_results = json.value("earlier_results", "");

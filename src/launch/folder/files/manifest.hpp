@@ -51,8 +51,6 @@ struct Manifest {
   /// Of a run with a log of changes: its script's min_delay. Otherwise 0.
   Step slice_steps = 0;
   std::optional<ScriptEnd> script_end = {};  ///< Once such a run has been resumed. See parting.hpp.
-  std::set<Digest> used_secrets = {};        ///< Traces of those that earlier commands had on several disks.
-  std::set<Digest> barred_secrets = {};      ///< Those of them that it had when it last needed a new one.
   bool has_host_list = false;  ///< The last command had several --hosts, so the folder needs a machine file.
   std::uint64_t witness_key = 0;  ///< See WitnessOptions::key.
 

@@ -56,7 +56,6 @@ class WatchedDisk final : public Disk {
   }
   bool is_folder(const Path& path) override { return call("examine", &Disk::is_folder, path); }
   bool leads_elsewhere(const Path& path) override { return call("examine", &Disk::leads_elsewhere, path); }
-  std::uint64_t identity(const Path& path) override { return call("examine", &Disk::identity, path); }
   std::uint64_t free_bytes(const Path& folder) override { return call("examine", &Disk::free_bytes, folder); }
   std::uint64_t used_bytes(const Path& folder) override { return call("examine", &Disk::used_bytes, folder); }
   bool link(const Path& file, const Path& name) override { return call("link", &Disk::link, file, name); }

@@ -64,7 +64,6 @@ class GuardedDisk final : public Disk {
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_->leads_elsewhere(path); }
-  std::uint64_t identity(const Path& path) override { return disk_->identity(path); }
   std::uint64_t free_bytes(const Path& folder) override { return disk_->free_bytes(folder); }
   std::uint64_t used_bytes(const Path& folder) override { return disk_->used_bytes(folder); }
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }

@@ -8,7 +8,6 @@
 #include "launch/start/session/model_transfer.hpp"
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
-#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -17,11 +16,14 @@ const char* reason_for(Obstacle obstacle) {
   switch (obstacle) {
     case Obstacle::none:
       break;
-    case Obstacle::no_majority:
-      return "that takes a majority, in which a new or rebooted machine counts only once it has simulated";
+    case Obstacle::too_few:
+      return "that takes half of the machines";
     case Obstacle::one_folder:
-      return "the machines that are left all share one folder, so no second disk confirms how far the run "
-             "was saved";
+      return "the machines that are left all share one folder, so no second disk would have the saved steps";
+    case Obstacle::not_begun:
+      return "none of the machines that are left has simulated since it was started";
+    case Obstacle::tried:
+      return "the machines that are left have tried to go on, and could not";
     case Obstacle::script:
       return "the first machine runs the script";
   }
@@ -30,22 +32,16 @@ const char* reason_for(Obstacle obstacle) {
 
 }  // namespace
 
-std::optional<Outcome> AgreementProcess::serve(Transport& transport, const VoteNote& votes) const {
+std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
-  SleepWatch sleep_watch;
   RankWatch rank_watch = watch_ranks();
-  const auto keep = [&](const History& history) {
-    votes.keep(history);
-    memory.keep(history);
-  };
   Agreement agreement(
       transport, *scheduler, present_state(),
       {.look_at_ranks = [&] { return look(rank_watch); },
-       .on_entering = keep,
+       .on_entering = std::bind_front(&LauncherMemory::keep, &memory),
        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
-       .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
        .shares_disk = shares_disk,
        .is_displaced = is_displaced},
       {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
@@ -92,8 +88,6 @@ RankWatch AgreementProcess::watch_ranks() const {
 RankHealth AgreementProcess::look(RankWatch& watch) const {
   RankHealth ranks = watch.look(std::chrono::steady_clock::now());
   ranks.are_starved = std::ranges::any_of(notes, &RankNotes::is_starved);
-  ranks.had_other_disks = memory.last_noted().epoch >= ranks.started;  // only then do they note saves
-  ranks.meeting = memory.meeting();
   return ranks;
 }
 

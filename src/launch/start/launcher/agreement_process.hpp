@@ -8,7 +8,6 @@
 #include "launch/agreement/rank_watch.hpp"
 #include "launch/rank/job.hpp"
 #include "launch/start/launcher/launcher_memory.hpp"
-#include "launch/start/launcher/vote_note.hpp"
 #include "launch/status/outcome.hpp"
 #include "spikemux/tcp_transport.hpp"
 
@@ -22,10 +21,10 @@ struct AgreementProcess {
   std::span<std::atomic<bool>> starved_machines;  ///< For those, by position in the generation.
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
-  Vouching::SharesDisk shares_disk;
+  std::function<bool(Machine)> shares_disk;
 
   /// Returns why this machine must leave, or nothing once `memory` is in another generation.
-  std::optional<Outcome> serve(Transport& transport, const VoteNote& votes) const;
+  std::optional<Outcome> serve(Transport& transport) const;
   /// With all that the ranks and any earlier agreement process have learned since `state`.
   MemberState present_state() const;
 

@@ -8,7 +8,6 @@
 #include "launch/folder/guards/broken_folder.hpp"
 #include "launch/start/launcher/agreement_process.hpp"
 #include "launch/start/launcher/doorman.hpp"
-#include "launch/start/launcher/fence.hpp"
 #include "launch/start/launcher/rank_starter.hpp"
 #include "launch/start/launcher/stand_in.hpp"
 #include "launch/start/launcher/supervisor.hpp"
@@ -17,6 +16,7 @@
 #include "launch/start/session/session.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
+#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -119,7 +119,6 @@ class Launcher {
   }
 
   bool alone() const { return list_.count() == 1; }
-  SecretTraces secret_traces() const { return traces_of_secret(secret_, request_.host_options.secret_file); }
   MachineSet& evicted() { return session_.status().status().evicted; }
   std::string name(std::span<const Machine> machines) const {
     return name_machines(machines, list_.machines(list_.count()));
@@ -151,7 +150,6 @@ class Launcher {
     group.resume_command = resume_command(request);
     group.is_displaced = [this] { return is_displaced_.load(); };
     group.time_slept = [this] { return sleep_watch_->time_slept(); };
-    if (!alone()) group.secret = secret_traces();
     group.end_now = [this](const Outcome& outcome) { _exit(hand_to_starter(end_with(outcome))); };
     if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
@@ -185,19 +183,13 @@ class Launcher {
     MemberState state = session_.state();
     // A script's new run has nothing to lose, and cannot split, since it never goes on without its first
     // machine.
-    state.history.votes |= session_.job().is_served && state.attended == 0;
-    if (!alone()) {
-      const MachineNote note(request_.folder, request_.host_options, state.run);
-      votes_.emplace(note, state);
-      memory_->note_saves_in(note);
-    }
+    state.has_simulated |= session_.job().is_served && state.attended == 0;
     for (std::optional<StandIn> stand_in;;) {
       const std::optional<Outcome> outcome = run_generation(state, stand_in);
       session_.job().check_folder();  // or the report may be another run's
       if (!outcome) continue;
       // A launcher that has missed this end must not give its terms to the next command.
-      if (outcome->in_order) session_.job().note_epochs(state.begun + 1, state.begun);
-      if (outcome->in_order && votes_) votes_->remove();
+      if (outcome->in_order) session_.note_end(state.begun);
       return *outcome;
     }
   }
@@ -213,28 +205,17 @@ class Launcher {
       rejoin_if_damaged(job, request_.host_options);
     job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
-    job.is_disk_dispensable = [&] {
-      return job.can_evict && members.count() > 2 &&
-             (state.had_other_disks || memory_->last_noted().epoch != 0);
-    };
+    job.can_be_evicted = job.can_evict && members.count() > 2;
     memory_->keep(state.history);
-    if (votes_) {
-      votes_->keep(state.history);
-      const MachineNote note(request_.folder, request_.host_options, state.run);
-      job.note_epochs = [this, note](Epoch begun, Epoch in_folder) {
-        note.bar(session_.job().manifest.barred_secrets);  // only now, since a refused start bars none
-        memory_->note_start();
-        session_.job().note_epochs(begun, in_folder);
-        votes_.value().note_start(begun);
-      };
-    }
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
     evicted() = without(all_machines(list_.count()), generation.machines);
-    if (!alone()) put_up_fence(job, state.history);
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
                         list_.machines(session_.job().settings.processes).ranks_on(machine_));
-    for (RankNotes& notes : starter.notes()) notes.stop = stop_;
+    for (RankNotes& notes : starter.notes()) {
+      notes.stop = stop_;
+      notes.has_other_disks = state.had_other_disks;
+    }
     const auto tell = [&](const char* what) {
       if (evicted().empty()) return;
       mention(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
@@ -243,7 +224,9 @@ class Launcher {
     };
     // Until all ranks have joined, a machine of the generation may yet turn out to be lost too.
     if (!state.history.entered.empty()) tell("trying to go on");
-    job.on_first_join = [&] { tell("going on"); };
+    (state.history.is_contested(generation) ? job.on_first_start : job.on_first_join) = [&] {
+      tell("going on");
+    };
 
     Children children{job.folder, starter.machines(), machine, starter.notes(),
                       std::bind_front(&RankStarter::be_rank, &starter)};
@@ -261,7 +244,7 @@ class Launcher {
       children.on_end_of_generation = [&] { stand_in.emplace(connect); };
       children.agreement_process = [&] {
         session_.status().close();
-        return agreement_process.serve(*connect(), votes_.value());
+        return agreement_process.serve(*connect());
       };
     }
     session_.status().publish(State::running);
@@ -270,18 +253,11 @@ class Launcher {
     if (highest_in(starter.notes(), &RankNotes::started) != 0) session_.note_recovery();
     stop_ = highest_in(starter.notes(), &RankNotes::stop);
     state = agreement_process.present_state();
+    if (outcome && outcome->is_of_ranks && outcome->exit_status == exit_resumable && stop_ == Stop::none &&
+        state.wait_for_other_half(generation))
+      mention(std::exchange(outcome, {})->message + "; waiting for the other machines again");
     evicted() = without(all_machines(list_.count()), state.history.latest().machines);
     return outcome;
-  }
-
-  void put_up_fence(Job& job, const History& history) const {
-    const auto is_on_own_disk = [this](Machine other) { return other == machine_ || shares_disk_(other); };
-    const auto fence = std::make_shared<Fence>(Fence{
-        job, request_.host_options, *memory_, list_.count(), history, secret_traces(), session_.is_unjudged(),
-        !std::ranges::all_of(history.ran.machines, is_on_own_disk), is_on_own_disk,
-        MachineNote(job.folder, request_.host_options, job.manifest.run), session_.recollection()});
-    job.before_joining = std::bind_front(&Fence::before_joining, fence);
-    job.on_join = std::bind_front(&Fence::on_join, fence);
   }
 
   /// Each machine keeps its number of ranks, and their shares if the user gave any.
@@ -321,8 +297,7 @@ class Launcher {
   std::optional<SleepWatch> sleep_watch_{std::in_place};  // its thread must end before a fork
   Doorman doorman_;
   Session session_;
-  Vouching::SharesDisk shares_disk_;
-  std::optional<VoteNote> votes_;
+  std::function<bool(Machine)> shares_disk_;
   Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
   std::shared_ptr<LauncherMemory> memory_ = std::make_shared<LauncherMemory>(list_.count());
 };

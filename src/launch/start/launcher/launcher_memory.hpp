@@ -6,7 +6,6 @@
 #include <atomic>
 
 #include "launch/agreement/generation.hpp"
-#include "launch/folder/checks/machine_note.hpp"
 #include "launch/system/shared_array.hpp"
 #include "spikemux/run.hpp"
 
@@ -16,26 +15,10 @@ class LauncherMemory final : public MachineMemory {
  public:
   explicit LauncherMemory(Machine machine_count) : machine_count_(machine_count) {}
 
-  /// So that the saves outlast the launcher. Call it before any child is started.
-  void note_saves_in(MachineNote note) { machine_note_ = std::move(note); }
-
-  void note(Save save) override {
-    // An epoch's first save comes before its marks, and only repeats the step that it goes on from.
-    const bool is_further = last_noted().epoch == save.epoch;
-    save_.front().change([&](Save& next) { next = save; });
-    if (machine_note_ && is_further) machine_note_->write_save(save.step);
-  }
-  Save last_noted() override { return save_.front().value(); }
   void note_claims(const Claims& claims) override {
     claims_.front().change([&](Claims& next) { next = claims; });
   }
   Claims claims() override { return claims_.front().value(); }
-
-  void note_meeting(std::uint64_t id) { meetings_.front().joined = id; }
-  /// Only now have all machines noted the meeting.
-  void note_start() { meetings_.front().started = meetings_.front().joined.load(); }
-  /// See RankHealth.
-  std::uint64_t meeting() const { return meetings_.front().started; }
 
   void keep(const History& history) {
     Bytes bytes;
@@ -62,17 +45,11 @@ class LauncherMemory final : public MachineMemory {
       current ^= 1;
     }
   };
-  struct Meetings {
-    std::atomic<std::uint64_t> joined, started;
-  };
   using Encoded = std::array<std::byte, 64 << 10>;
 
   Machine machine_count_;
-  std::optional<MachineNote> machine_note_;
-  SharedArray<Alternating<Save>> save_{1};
   SharedArray<Alternating<Claims>> claims_{1};
   SharedArray<Alternating<Encoded>> history_{1};
-  SharedArray<Meetings> meetings_{1};
 };
 
 }  // namespace spikemux::launch

@@ -164,8 +164,9 @@ class Supervisor {
 
   void on_exit(Rank position, int exit_status) {
     if (exit_status == exit_to_rejoin) return end_with({exit_to_rejoin, State::failed, {}}, 0s);
-    const auto outcome = outcomes_.take(position);
+    auto outcome = outcomes_.take(position);
     if (outcome && outcome->exit_status == exit_status) {
+      outcome->is_of_ranks = true;
       return end_with(*outcome, outcome->state == State::failed ? 1s : grace);
     }
     outcome_.reset();  // a sanitizer's verdict must not hide behind another rank's success

@@ -143,13 +143,18 @@ bool is_origin(const Request& request, const std::optional<Manifest>& there, con
   }
 }
 
-/// 0 if the origin has no witness. A copy of a run can be branched where its witness is out of reach.
-Step step_by_witness_of(const Path& folder) {
+/// 0 if the origin has no witness. A copy of a run can be branched where its witness is out of reach, unless
+/// its machine may have been evicted.
+Step step_by_witness_of(const Path& folder, const Manifest& manifest) {
   const std::optional<WitnessName> witness = stored_steps(*make_system_disk(), folder).witness;
   try {
     return witness ? witnessed_step(*witness, open_witness) : 0;
   } catch (const WitnessAway& away) {
-    say(fmt::format("{} may have been saved further on other disks: {}", folder.string(), away.what()));
+    const std::string doubt =
+        fmt::format("{} may have been saved further on other disks: {}", folder.string(), away.what());
+    if (settings_from(manifest.options).evict_after && !read_ending(folder))
+      throw InputError(doubt + "; mend that, or add --accept-lost-steps to begin at this folder's last step");
+    say(doubt);
     return 0;
   }
 }
@@ -192,6 +197,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   const auto disk = make_system_disk();
   require_own_label(folder_);
   require_saved_end(folder_, manifest_, last_step);
+  const Step witnessed = request.consent.lost_steps ? 0 : step_by_witness_of(folder_, manifest_);
   if (const std::optional<Step> step = request.from_step) {
     if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
       throw InputError(fmt::format("{} is saved up to step {}, which is after --from-step {}",
@@ -207,7 +213,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
   const Step doubtful = std::exchange(origin_->doubtful_step, 0);
-  const Step later = std::max(doubtful, request.consent.lost_steps ? 0 : step_by_witness_of(folder_));
+  const Step later = std::max(doubtful, witnessed);
   if (later <= origin_->step) return;
   const std::string question =
       later == doubtful

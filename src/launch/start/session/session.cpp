@@ -10,7 +10,6 @@
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
-#include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/folder/guards/shared_folder.hpp"
 #include "launch/start/members/rendezvous.hpp"
@@ -148,8 +147,6 @@ void Session::enter(FolderLock& lock) {
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
-    take_in_subfolders(folder, *disk_, {.accepts_lost_steps = request_.consent.lost_steps});
-    note_gathered_step();
   }
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
@@ -157,14 +154,14 @@ void Session::enter(FolderLock& lock) {
   remember_command(wanted_->options);  // in case the others do not come
 }
 
-void Session::note_gathered_step() {
-  job_.gathered_step = step_of_later_subfolder(job_.folder);
-  saved_here_ = std::max(saved_here_, job_.gathered_step);
+void Session::remember_command(const Options& options) {
+  remember_host_options(job_.folder, {request_.host_options, options, begun_}, earlier_, *disk_);
 }
 
-void Session::remember_command(const Options& options) {
-  remember_host_options(job_.folder, {request_.host_options, options, group_.secret}, standing_, earlier_,
-                        *disk_);
+void Session::note_end(Epoch epoch) try {
+  begun_ = epoch + 1;
+  if (group_.members > 1) remember_command(job_.manifest.options);
+} catch (const DiskError&) {  // The results are safe.
 }
 
 void Session::create_run() {
@@ -200,9 +197,11 @@ void Session::inspect_folder() {
     wanted_->files = stored_.value_or(Manifest()).files;
     stored_ = wanted_;
   }
-  const Step reached = std::max(found_steps_.saved, found_steps_.recorded);
-  saved_here_ = std::max(saved_here_, reached);
-  if (!stored_ || stored_->has_changes()) course_ = Course::of(folder, stored_, reached, group_.members > 1);
+  saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
+  begun_ = found_steps_.epoch;
+  if (stored_ && stored_->run != 0) begun_ = std::max(begun_, recall_begun(folder, request_.host_options));
+  if (!stored_ || stored_->has_changes())
+    course_ = Course::of(folder, stored_, saved_here_, group_.members > 1);
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
 }
@@ -226,7 +225,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     const auto values = [](const StoredSteps& each) {
       return std::tie(each.saved, each.recorded, each.ended);
     };
-    const bool has_same_steps = values(steps) == values(steps_taken_in_.value_or(found_steps_));
+    const bool has_same_steps = values(steps) == values(found_steps_);
     if (!found_nothing_) {
       if (!has_same_steps) return;
       earlier_.put_back(*disk_);
@@ -239,12 +238,6 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
       clear_rendezvous(folder);
       remove_unbegun_run(folder, *disk_);
       if (made_folder_) disk->remove(folder);
-    } else if (steps_taken_in_ && has_same_steps) {
-      // What it has taken in stays, but the next command must give it the options anew.
-      earlier_.put_back(*disk_);
-      if (!lock_->alone()) return;
-      remove_manifests(folder, *disk_);
-      if (found_probes_) remove_probes(folder, *found_probes_);
     }
   });
 } catch (const std::exception& error) {  // which must not hide the refusal

@@ -27,18 +27,8 @@ class Session {
   std::optional<Ending> agree(const std::function<std::shared_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
-  /// In place, since a copy of the job would hold the model's arrays again.
-  void set_memory(std::shared_ptr<MachineMemory> memory) { job_.memory = std::move(memory); }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
-  /// Whether the others had settled the job before this member came with a folder that may be new, old or
-  /// copied.
-  bool is_unjudged() const {
-    return has_come_late_ &&
-           (standing_.missed != 0 || standing_.is_copy || standing_.listed == 0 || !is_folder_current_);
-  }
-  /// As this command has found it.
-  Recollection recollection() const { return standing_.of_machine; }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
   StatusFile& status();
   Deputy& deputy() { return deputy_.value(); }
@@ -58,6 +48,8 @@ class Session {
     has_recovered_ = true;
     job_.consent = {};
   }
+  /// After an orderly end of that epoch. A launcher that has missed it must not join the next command.
+  void note_end(Epoch epoch);
   Startup::RanksOf ranks_of_members() const;
   /// Whether this command has found a run on several disks without a witness, and has not started it.
   bool lacks_witness() const {
@@ -73,7 +65,6 @@ class Session {
   std::optional<std::string> check_request(const Manifest& held);
   void refuse_if_taken(bool alone) const;
   void enter(FolderLock& lock);
-  void note_gathered_step();
   void create_run();
   void inspect_folder();
   bool holds_a_run() const;
@@ -89,12 +80,9 @@ class Session {
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest, const Gathering& gathering) const;
-  void refuse_barred_secret(const RunTerms& terms, const Machines& machines) const;
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
-  void take_in_after_terms(const Manifest& agreed, bool is_first);
-  void take_in_for_new_run(Startup& startup, const RunTerms& terms);
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere, Step logged);
   void remember_command(const Options& options);
@@ -125,9 +113,7 @@ class Session {
   bool is_unreadable_ = false;        ///< That damage may be a passing error.
   Step saved_here_ = 0;               ///< Likewise.
   Course course_;
-  bool has_come_late_ = false;
-  bool is_folder_current_ = false;       ///< By the machine's memory, as this command has found it.
-  Standing standing_;                    ///< Of the folder, as this command has found it.
+  Epoch begun_ = 0;                      ///< See MachineCommand.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.
@@ -138,7 +124,6 @@ class Session {
   std::optional<std::string> found_manifest_;
   EarlierFiles earlier_;
   StoredSteps found_steps_;
-  std::optional<StoredSteps> steps_taken_in_;   ///< In their place, after take_in_after_terms().
   std::optional<std::set<Path>> found_probes_;  ///< Once the ranks may start.
 
   std::optional<FolderLock> lock_;

@@ -7,12 +7,10 @@
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
-#include "launch/folder/checks/machine_note.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/room.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/intake.hpp"
-#include "launch/start/launcher/vote_note.hpp"
 #include "launch/start/session/fit.hpp"
 #include "launch/start/session/gathering.hpp"
 #include "launch/start/session/session.hpp"
@@ -26,12 +24,6 @@ namespace spikemux::launch {
 namespace {
 
 Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
-
-void mention_single_witness() {
-  mention(
-      "only one of the run's disks is here, so no other confirms how far it was saved. If that disk's "
-      "machine was once replaced, stop, and resume its successor instead");
-}
 
 }  // namespace
 
@@ -53,7 +45,6 @@ std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transpo
       !doubt.empty() && !request_.is_served())
     throw InputError(doubt);
   adopt(std::move(agreed), 0, course_.logged.step);
-  if (gathering.rests_on_one_disk()) mention_single_witness();
   deputy_.reset();
   return {};
 } catch (const InputError& error) {
@@ -99,14 +90,9 @@ std::optional<Ending> Session::own_finish() const try {
 }
 
 std::optional<Ending> Session::start_with_others(Transport& transport, MemberState first) {
-  const MachineNote note(job_.folder, request_.host_options, first.run);
   deputy_.reset();
-  Agreement::Callbacks calls = callbacks(transport.machines());
-  calls.on_entering = [note, predecessor = first.predecessor](const History& history) {
-    VoteNote::drop_if_outdated(note, predecessor, history);
-  };
-  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(), std::move(calls),
-                  *status_, ranks_of_members());
+  Startup startup(transport, group_, job_.folder, std::move(first), own_settings(),
+                  callbacks(transport.machines()), *status_, ranks_of_members());
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
     if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
@@ -122,41 +108,28 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
     throw;
   }
   state_ = startup.state();
-  job_.note_epochs(state_.begun, found_steps_.epoch);
   status_->publish(State::building);
   return {};
 }
 
 FolderState Session::survey_folder() {
-  auto standings = standings_in(job_.folder, stored_ && settings_from(stored_->options).evict_after,
-                                !group_.secret.empty());
-  if (!group_.secret.empty())
-    standings.front().of_machine = MachineNote(job_.folder, request_.host_options, 0).recollect();
-  if (!standings.empty()) standing_ = standings.front();
   OriginState origin{.lacks_command = !stored_};
   if (const Path path = origin_to_judge(); !path.empty()) {
     origin = survey_origin(path, group_.members);
     origin.is_resumed = !wanted_ || !found_no_run_;
     // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
     origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&
-                           !contains(standing_.places, group_.member);
+                           !has_machine_file(job_.folder, group_.member);
   }
-  // A folder that gets its run from the others takes in what is gathered in it only after the terms.
-  const bool knows_run = damage_.empty() && stored_->run != 0;
-  const bool may_get_run = !knows_run && group_.members > 1 && (!wanted_ || request_.resume_if_started);
-  std::vector<GatheredFolder> further;
-  if (may_get_run || (knows_run && standing_.is_copy))
-    further = furthest_gathered(job_.folder, knows_run ? &*stored_ : nullptr, standing_.epoch);
   return {.manifest = damage_.empty() ? stored_ : std::nullopt,
           .saved = saved_here_,
           .doubt = doubt_,
           .cannot_begin = cannot_begin_,
-          .accepts_lost_steps = request_.consent.lost_steps,
+          .marked_epoch = found_steps_.epoch,
+          .consent = request_.consent,
+          .is_unfilled = found_steps_.epoch == 0 && begun_ != 0,
           .course = course_,
-          .secret = group_.secret,
-          .standings = standings,
-          .origin = origin,
-          .further = further};
+          .origin = origin};
 }
 
 /// A command that may go on with a run must not begin one beside saved steps that the user has gathered.
@@ -166,8 +139,8 @@ std::string Session::refusal_beside_gathered() const {
   for (const Path& each : folders_with_steps_in(job_.folder, origin_to_judge())) names.push_back(each);
   if (names.empty()) return {};
   return fmt::format(
-      "{0} holds no run, but there are saved steps in {1}; put the other folders of that run inside one of "
-      "them, and resume that one. To begin a new run, move them out of {0}",
+      "{0} holds no run, but there are saved steps in {1}; bring the other folders of that run into one of "
+      "them with `spikemux gather`, and resume that one. To begin a new run, move them out of {0}",
       job_.folder.string(), fmt::join(names, ", "));
 }
 
@@ -184,20 +157,12 @@ MemberState Session::first_state() {
   folder_state.newest_epoch = own_epoch(job_.folder);
   folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
   folder_state.record = record_identity(job_.folder);
-  const MachineNote note(job_.folder, request_.host_options, run);
-  const auto memory = note.recall(found_steps_.epoch);
-  is_folder_current_ = memory.is_folder_current;
-  return {
-      .history = History::blank(group_.members),
-      .run = run,
-      .folder_state = folder_state.encode(),
-      .revision = stored_ ? stored_->revision : 0,
-      .begins_run = wanted_ && found_no_run_,
-      .begun = memory.begun,
-      .begun_at = memory.age ? std::optional(std::chrono::steady_clock::now() - *memory.age) : std::nullopt,
-      .predecessor = VoteNote::read(note, group_.members),
-      .serves_script = request_.is_served(),
-      .has_current_disk = memory.is_folder_current};
+  return {.history = History::blank(group_.members),
+          .run = run,
+          .folder_state = folder_state.encode(),
+          .revision = stored_ ? stored_->revision : 0,
+          .begins_run = wanted_ && found_no_run_,
+          .begun = begun_};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -213,14 +178,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
       terms.refusal = shortage_for_copy(
           job_.folder, settings_from(changed(terms.manifest->options, request_.options)).disk_budget);
     try {
-      if (terms.manifest) {
-        const Gathering gathering(folders_of(states), &machines, *terms.manifest);
-        terms.manifest = decide(*terms.manifest, gathering);
-        terms.marked_meeting = gathering.marked_meeting();
-        refuse_barred_secret(terms, machines);
-        terms.rests_on_one_disk = gathering.rests_on_one_disk();
-        terms.marked_epoch = gathering.marked_epoch();
-      }
+      if (terms.manifest)
+        terms.manifest = decide(*terms.manifest, {folders_of(states), &machines, *terms.manifest});
     } catch (const InputError& error) {
       terms.refusal = error.what();
     }
@@ -236,20 +195,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return encoded;
   };
   callbacks.is_incomplete = awaits_origins;
-  callbacks.check = [this, check, &machines](const Terms& encoded, std::uint64_t meeting) {
-    RunTerms terms = RunTerms::of(encoded);
-    if (meeting != 0) terms.marked_meeting = meeting;  // The terms know only the one before the command.
-    check(terms, true);
-    if (terms.manifest) refuse_barred_secret(terms, machines);
-  };
-  callbacks.changes_nothing = [this](const auto& states) {
-    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, {}).manifest;
-    return !newest || disagreement(request_.options, newest->options).empty();
-  };
-  callbacks.remembered = [this](std::uint64_t run) {
-    const auto memory = MachineNote(job_.folder, request_.host_options, run).recall(0);
-    return std::pair(memory.begun, memory.age.value_or(Duration()));
-  };
+  callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
   return callbacks;
 }
 
@@ -265,49 +211,30 @@ void Session::take_terms(Startup& startup) {
   }
   if (group_.role == Role::launcher) {
     job_.launchers = startup.launchers();
-    has_come_late_ = terms.launchers.at(group_.member) != FolderState::of(startup.state()).launcher;
-    // Until the command has begun an epoch, `begun` may count an orderly end.
-    const bool has_begun = has_come_late_ && startup.state().begun > terms.newest_epoch + 1;
-    const Epoch known = has_begun ? startup.state().begun : terms.marked_epoch;
-    if (!standing_.has_reached(known)) standing_.missed = std::max(standing_.missed, known);
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
   }
   if (yields_to(*terms.manifest)) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
   }
-  // As in an empty folder, since set_aside_trials() has left its mark out. The terms tell nothing of a
-  // latecomer, whose mark may be of this very command.
-  if (stored_ && !has_come_late_ && standing_.is_copy && standing_.epoch > terms.marked_epoch)
-    stored_->options = terms.manifest->options;
+  begun_ = startup.state().begun;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  if (stored_->run == 0) take_in_for_new_run(startup, terms);
   if (epoch_at_terms_) {
     job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
       return own_epoch(folder) > std::max(epoch, at_terms);
     };
   }
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
-  if (terms.rests_on_one_disk && speaks() && !has_come_late_) mention_single_witness();
   startup.start_together();
 }
 
 Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   if (newest.run != 0 && !request_.is_served()) {
     if (newest.has_changes()) newest.script_end = gathering.script_end();
-    if (const std::string refusal = gathering.refusal(job_.folder); !refusal.empty())
-      throw InputError(refusal);
+    gathering.refuse_if_all_are_new();
     gathering.add_reasons_to(newest);
-    newest.used_secrets = gathering.used_secrets();
-    newest.barred_secrets = gathering.barred_secrets();
   }
-  if (newest.run == 0 && newest.origin) {
-    const Path own = origin_to_judge();
-    if (const std::string refusal =
-            gathering.refusal_to_begin(newest, own.empty() ? newest.origin->folder : own);
-        !refusal.empty())
-      throw InputError(refusal);
-  }
+  if (newest.run == 0 && newest.origin) gathering.refuse_old_origin(newest);
   newest.has_host_list = !request_.host_options.hosts.empty();
   Options changes = request_.options;
   if (settings_from(newest.options).processes < group_.members)
@@ -320,18 +247,6 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   // An earlier job may have given this command on other disks, and then only its witness knows of it.
   if (request_.resume_if_started) newest.witness_key = key_of_command(job_.folder, newest);
   return newest;
-}
-
-/// The folders pass for the run's last ones if the only one that knew better is lost or put back.
-void Session::refuse_barred_secret(const RunTerms& terms, const Machines& machines) const {
-  const MachineNote note(job_.folder, request_.host_options, terms.manifest.value().run);
-  if (!note.has_barred(group_.secret, terms.marked_meeting)) return;
-  throw InputError(fmt::format(
-      "{} remembers that the run has gone on with a new secret, since machines that were replaced or left "
-      "out may still have this secret or read its file. If a machine of this list was once replaced, resume "
-      "its successor instead, which may have saved later steps. Resume each machine with the run's new "
-      "secret as --secret-file, or make another in a new file",
-      machines.name(machines.of(group_.member))));
 }
 
 /// With --resume, a new disk gives up the copy that it has made of the model for that of a converted run.
@@ -381,7 +296,6 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
         other_identity(agreed, *shared).empty() &&
         find_unusable(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
-      if (shared->run == agreed.run) take_in_after_terms(agreed, /*is_first=*/false);
       return;
     }
     conversion::keep_earlier_manifest(job_.folder, earlier_);
@@ -389,48 +303,10 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     earlier_.keep(spare_manifest_file(job_.folder));
     draft->install(*disk_);
     write_manifest(job_.folder, manifest, *disk_);
-    take_in_after_terms(agreed, /*is_first=*/true);
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
   startup.hold(manifest);
-}
-
-/// For a folder that has just got its run.json, from this member if it `is_first`, or else from another that
-/// shares it. Only now can gathered folders be told from those of other runs.
-void Session::take_in_after_terms(const Manifest& agreed, bool is_first) {
-  // A mark that comes with the files is no sign that others have gone on.
-  if (epoch_at_terms_) epoch_at_terms_ = std::max(*epoch_at_terms_, newest_epoch_of_subfolders(job_.folder));
-  const bool may_be_in_use = !lock_->alone() && has_come_late_ && found_steps_.epoch != 0;
-  if (may_be_in_use || has_gone_on(agreed)) return;
-  if (is_first || has_new_subfolder(job_.folder)) {
-    take_in_subfolders(job_.folder, *disk_,
-                       {.accepts_lost_steps = request_.consent.lost_steps, .keeps_options = true});
-  }
-  note_gathered_step();
-  steps_taken_in_ = stored_steps(*disk_, job_.folder);
-}
-
-/// With --resume, a new disk has set up a run of its own, to which nothing that is gathered in it belonged.
-void Session::take_in_for_new_run(Startup& startup, const RunTerms& terms) {
-  Manifest agreed = terms.manifest.value();
-  const bool is_named =
-      std::ranges::count(FolderState::of(startup.state()).further, agreed.run, &GatheredFolder::run) > 0;
-  // Files without a run.json can belong only to a run that has begun.
-  if (!is_named && terms.marked_epoch == 0) return;
-  agreed.files = stored_->files;
-  const auto take_in = [&] {
-    const bool is_first = readable_manifest(job_.folder).value_or(Manifest()).run != agreed.run;
-    if (is_first) {
-      earlier_.keep(manifest_file(job_.folder));
-      earlier_.keep(spare_manifest_file(job_.folder));
-      write_manifest(job_.folder, agreed, *disk_);
-    }
-    take_in_after_terms(agreed, is_first);
-  };
-  startup.while_busy([&] {
-    if (may_have_gathered(job_.folder, agreed.run)) lock_->exclusively(take_in);
-  });
 }
 
 /// Whether others that share the folder have gone on without this member, which may have slept since the
@@ -484,8 +360,6 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   job_.is_served = request_.is_served();
   job_.witness =
       witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
-  job_.note_epochs =
-      std::bind_front(&MachineNote::write, MachineNote(job_.folder, request_.host_options, agreed.run));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
   if (saved > job_.model.last_step && !job_.is_served) {

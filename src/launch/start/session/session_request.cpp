@@ -4,7 +4,6 @@
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/spares.hpp"
-#include "launch/folder/guards/intake.hpp"
 #include "launch/start/session/fit.hpp"
 #include "launch/start/session/session.hpp"
 #include "simulator/dynamics/groups/neuron_group.hpp"
@@ -28,7 +27,6 @@ sim::Model Session::load_requested_model(Request& request, const Options& defaul
 
 /// Without an origin that it can use, a member wants nothing, and joins like one that has lost its disk.
 void Session::check_new_run() try {
-  if (request_.origin) take_in_for_reading(*request_.origin, Needed::state_and_record, patience());
   if (request_.origin) branch_point_ = BranchPoint::open(request_, group_.members, cannot_begin_);
   if (!request_.resume_if_started || !holds_a_run()) refuse_if_taken(group_.members == 1);
   if (request_.origin && !branch_point_) return;

@@ -44,9 +44,7 @@ Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, const Pa
   callbacks.shares_disk = members_in(folder);
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
-  callbacks.time_slept = group_.time_slept;
   callbacks.is_displaced = group_.is_displaced;
-  callbacks.age = [this] { return time_since_boot() - group_.began; };
   return callbacks;
 }
 
@@ -93,7 +91,7 @@ Launchers Startup::launchers() const {
   // A member that has slept through the agreement must not go above its successor. It knows that from terms
   // that are younger than itself and name another, or from its own clock.
   const bool is_overtaken = state().terms.value().drafted > began_ && number > wish;
-  if (is_overtaken || (number != wish && state().has_slept())) {
+  if (is_overtaken || (number != wish && group_.time_slept() > Duration())) {
     number = wish;
     return terms.launchers;
   }
