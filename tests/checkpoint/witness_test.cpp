@@ -95,11 +95,13 @@ TEST_F(Witnessed, SeveralDisksTakeTheFirstSharedFolderOnce) {
   EXPECT_EQ(disk.list(home).size(), 1U);
 }
 
-TEST_F(Witnessed, OneDiskNeedsNone) {
+TEST_F(Witnessed, OneDiskNeedsOneOnlyIfItIsRequired) {
   folder_of = [](Machine) { return 0; };
-  witness.is_required = true;
   EXPECT_EQ(finish(2, 2, 40).about_witness, "");
   EXPECT_TRUE(fs::is_empty(home));
+  witness.is_required = true;
+  EXPECT_THAT(finish(2, 2, 60).about_witness, HasSubstr(home.string()));
+  EXPECT_FALSE(fs::is_empty(home));
 }
 
 TEST_F(Witnessed, OldDisksGoOnOnlyIfTheUserGivesTheStepsUp) {
