@@ -71,8 +71,9 @@ void time_rank(const Shape& shape) {
                [&] { WeightReplay().run_stage(network, communicator, *workers, past, true); });
   }
   Digest digest = 0;
+  const SpikeHistory history(model, network.share().neurons());
   print_cost("core-ns for a synapse's digest", synapses,
-             [&] { digest = digest_of_weights(network, *workers); });
+             [&] { digest = digest_of_weights(network, *workers, history); });
   fmt::print("digest {:016x}\n", digest);
 }
 

@@ -39,6 +39,67 @@ HWY_INLINE hn::Mask<stdp::Doubles> is_targets_turn(const Lanes& lanes, std::size
   return hn::Le(hn::Load(d, &lanes.targets.ends[i]), hn::Load(d, &lanes.sources.ends[i]));
 }
 
+bool has_own(const Lanes& lanes) { return lanes.rule != nullptr && lanes.rule->state.own; }
+
+/// Whether the target's gap began with a spike after the source's last.
+HWY_INLINE hn::Mask<stdp::Doubles> has_paired(const Lanes& lanes, std::size_t i) {
+  const V start = hn::Load(d, &lanes.targets.starts[i]);
+  return hn::And(hn::Gt(start, hn::Load(d, &lanes.sources.starts[i])),
+                 hn::Gt(start, hn::Load(d, &lanes.delays[i])));
+}
+
+/// The handlers get all lanes, and only those that are due keep the result.
+HWY_INLINE void to_columns(Lanes& lanes, std::size_t i) {
+  constexpr hn::RebindToUnsigned<stdp::Doubles> du;
+  RuleColumns& columns = lanes.columns;
+  hn::Store(hn::Load(d, &lanes.weights[i]), d, &columns.weights[i]);
+  hn::Store(hn::Load(d, &lanes.owns[i]), d, &columns.owns[i]);
+  hn::Store(hn::ShiftRight<63>(hn::BitCast(du, hn::VecFromMask(d, has_paired(lanes, i)))), du,
+            &columns.has_paired[i]);
+}
+
+HWY_INLINE void from_columns(hn::Mask<stdp::Doubles> is_due, Lanes& lanes, std::size_t i) {
+  const RuleColumns& columns = lanes.columns;
+  hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.weights[i]), hn::Load(d, &lanes.weights[i])), d,
+            &lanes.weights[i]);
+  hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.owns[i]), hn::Load(d, &lanes.owns[i])), d,
+            &lanes.owns[i]);
+}
+
+/// Whether the target's spike in that step pairs with the source's last.
+HWY_INLINE hn::Mask<stdp::Doubles> pairs(V step, const Lanes& lanes, std::size_t i) {
+  return hn::And(hn::Le(step - hn::Load(d, &lanes.sources.starts[i]), hn::Set(d, lanes.rule->horizon)),
+                 hn::Ne(hn::Load(d, &lanes.sources.traces[i]), hn::Zero(d)));
+}
+
+HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, double /*step_ms*/, Lanes& lanes) {
+  RuleColumns& columns = lanes.columns;
+  const std::size_t size = lanes.size;
+  const bool has_slow_target = lanes.rule->state.has_slow_target;
+  for (std::size_t i = 0; i < size; i += width) {
+    to_columns(lanes, i);
+    const auto slow_at = [&](std::size_t lane) {
+      return &lanes.targets.addresses[i + lane][lanes.slow_distances[i + lane]].end;
+    };
+    const V slow = has_slow_target ? load_scattered(d, slow_at) : hn::Zero(d);
+    hn::Store(hn::IfThenElseZero(pairs(hn::Load(d, &lanes.targets.ends[i]), lanes, i), slow), d,
+              &columns.slow_target_traces[i]);
+  }
+  const V exponent = hn::Set(d, lanes.rule->source_exponent);
+  fill_vectors(columns.source_traces.values.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    const V step = hn::Load(d, &lanes.targets.ends[i]);
+    const V trace = hn::IfThenElseZero(pairs(step, lanes, i), hn::Load(d, &lanes.sources.traces[i]));
+    return decayed(d, trace, (step - hn::Load(d, &lanes.sources.starts[i])) * exponent);
+  });
+  columns.pass_target_spikes(type, size);
+  for (std::size_t i = 0; i < size; i += width) {
+    // One call stands for all spikes that do not pair.
+    const auto is_repeat =
+        hn::AndNot(pairs(hn::Load(d, &lanes.targets.starts[i]), lanes, i), has_paired(lanes, i));
+    from_columns(hn::AndNot(is_repeat, is_targets_turn(lanes, i)), lanes, i);
+  }
+}
+
 template <class Synapse>
 HWY_NOINLINE void potentiate(const Synapse& synapse, double step_ms, Lanes& lanes) {
   const WeightRule<Synapse, stdp::Doubles> rule(synapse);
@@ -65,8 +126,12 @@ struct alignas(line_bytes) Ages : Lanes::Array<std::int32_t> {};
 HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, std::size_t first, Lanes& lanes,
                                    Ages& ages) {
   for (std::size_t i = first; i < std::min(first + width, lanes.size); ++i) {
-    if (ages[i] == 0)
-      lanes.targets.traces[i] = targets.trace_before(lanes.positions[i], lanes.targets.addresses[i]);
+    if (ages[i] != 0) continue;
+    const Gap* gap = lanes.targets.addresses[i];
+    // The nearest spike's trace is at most 1 once it has fallen, so nothing cuts it again.
+    lanes.targets.traces[i] = lanes.rule != nullptr && lanes.rule->state.target == Counting::nearest
+                                  ? targets.trace_at(lanes.positions[i], gap, gap[-1].end, Counting::nearest)
+                                  : targets.trace_before(lanes.positions[i], gap);
   }
 }
 
@@ -94,6 +159,29 @@ HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, Decay decay) {
     const V weight = hn::Load(d, &lanes.weights[i]);
     const V lowered = rule.lowered(weight, hn::Load(d, &lanes.targets.traces[i]) * decay(i));
     hn::Store(hn::IfThenElse(is_due, lowered, weight), d, &lanes.weights[i]);
+    move_on(is_due, lanes.sources, i);
+  }
+}
+
+template <class Decay>
+HWY_NOINLINE void depress(const SynapseTypeSpec& type, Lanes& lanes, Decay decay) {
+  RuleColumns& columns = lanes.columns;
+  const std::size_t size = lanes.size, distance = lanes.fallen_distance;
+  const V most = hn::Set(d, lanes.rule->state.target == Counting::all ? infinity : 1);
+  for (std::size_t i = 0; i < size; i += width) {
+    to_columns(lanes, i);
+    V first, second;
+    load_scattered_pairs(
+        d, [&](std::size_t lane) { return lanes.sources.addresses[i + lane] + distance; }, first, second);
+    hn::Store(first, d, &columns.source_traces.values[i]);
+    hn::Store(second, d, &columns.second_source_traces.values[i]);
+    hn::Store(hn::Min(hn::Load(d, &lanes.targets.traces[i]), most) * decay(i), d,
+              &columns.target_traces.values[i]);
+  }
+  columns.pass_source_spikes(type, size);
+  for (std::size_t i = 0; i < size; i += width) {
+    const auto is_due = hn::Lt(hn::Load(d, &lanes.sources.ends[i]), hn::Load(d, &lanes.targets.ends[i]));
+    from_columns(is_due, lanes, i);
     move_on(is_due, lanes.sources, i);
   }
 }
@@ -132,17 +220,20 @@ HWY_NOINLINE void end_turn(const ReplayedRounds& rounds, Lanes& lanes) {
   while (vacancies > 0 && lanes.vacant[vacancies - 1] >= static_cast<std::int32_t>(size)) --vacancies;
   for (const std::int32_t i : std::span(lanes.vacant).first(vacancies))
     lanes.homes[i]->value = lanes.weights[i];
+  for (const std::int32_t i : std::span(lanes.vacant).first(has_own(lanes) ? vacancies : 0))
+    own_after(*lanes.homes[i]).value = lanes.owns[i];
   lanes.vacancies = vacancies;
 }
 
 void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
   const auto copy = [=](auto&... arrays) { ((arrays[to] = arrays[from]), ...); };
-  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions, lanes.rounds, lanes.round_steps);
+  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions, lanes.rounds, lanes.round_steps, lanes.owns,
+       lanes.slow_distances);
   for (Lanes::Gaps* gaps : {&lanes.sources, &lanes.targets})
     copy(gaps->addresses, gaps->starts, gaps->ends, gaps->traces);
 }
 
-/// No lane is vacant.
+/// No lane is vacant. `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
 template <class Synapse>
 void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
   for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
@@ -167,6 +258,7 @@ void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& t
 HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
   visit_pair_stdp(targets.type(type),
                   [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
+  if (lanes.rule != nullptr) take_turn_by(targets.type(type), step_ms, targets, lanes);
   end_turn(targets.rounds(type), lanes);
 }
 
@@ -208,7 +300,8 @@ void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
   std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
   std::for_each_n(found.begin(), lead, fetch_gaps);
   const ReplayedRounds& rounds = targets.rounds(type);
-  const bool has_rounds = rounds.any();
+  const bool has_rounds = rounds.any(),
+             has_slow_target = lanes.rule != nullptr && lanes.rule->state.has_slow_target;
   std::size_t vacancies = lanes.vacancies;
   for (std::size_t nth = 0; nth < waiting.size(); ++nth) {
     while (HWY_UNLIKELY(vacancies == 0)) {
@@ -235,6 +328,12 @@ void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
     lanes.delays[i] = delay;
     lanes.homes[i] = weight;
     lanes.positions[i] = waiting[nth].target;
+    if (has_own(lanes)) lanes.owns[i] = own_after(*weight).value;
+    if (has_slow_target) {
+      lanes.slow_distances[i] = targets.distance_to_slow_traces(waiting[nth].target);
+      const std::size_t ahead = std::min(nth + lead, waiting.size() - 1);
+      fetch_gaps(found[ahead] + 1 + targets.distance_to_slow_traces(waiting[ahead].target));
+    }
     if (has_rounds) {
       lanes.rounds[i] = 0;
       pass_rounds(rounds, lanes, i);

@@ -1,10 +1,11 @@
-// Takes STDP synapses through all spikes of their two neurons, one synapse in each lane of a vector.
+// Takes learning synapses through all spikes of their two neurons, one synapse in each lane of a vector.
 //
 // In a *turn*, a lane passes its target's next spike if that is due, and then its source's if that is. A
 // synapse leaves with its source's last spike, and the next takes its lane.
 #pragma once
 
 #include "simulator/dynamics/learning/learned_weight.hpp"
+#include "simulator/dynamics/learning/rule_columns.hpp"
 #include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {
@@ -40,8 +41,16 @@ struct alignas(line_bytes) Lanes {
   // Only if there are any ReplayedRounds: each one's next, and the step of that.
   Array<std::uint32_t> rounds;
   Array<double> round_steps;
+  // Only for a DeclaredRule.
+  Array<double> owns;
+  Array<std::size_t> slow_distances;  ///< See ReplayTargets.
+  RuleColumns columns;
+  const SteppedRule* rule = nullptr;
+  /// So many gaps behind each of a source's lies another, with its two traces as they have fallen by the end.
+  std::size_t fallen_distance = 0;
+
   /// Whole vectors are written past their end.
-  Array<std::int32_t> vacant;
+  alignas(line_bytes) Array<std::int32_t> vacant;
   std::size_t vacancies = 0;
   std::size_t size = 0;  ///< With the vacant ones.
 };

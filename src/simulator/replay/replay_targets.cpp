@@ -16,7 +16,7 @@ ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neuro
       gaps_(parts),
       traces_before_(parts),
       present_traces_before_(neurons.size()),
-      present_slow_traces_(history_.impl().slow ? neurons.size() : 0) {}
+      slow_distances_(history_.impl().slow ? neurons.size() : 0) {}
 
 void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
 std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
@@ -37,6 +37,12 @@ void ReplayTargets::begin(Interval steps, Step last_of_stage) {
   }
 }
 
+double ReplayTargets::trace_at(std::uint32_t position, const Gap* gap, double now, Counting counting) const {
+  while (gap->trace != 0 && gap[-1].end >= now) --gap;
+  return HWY_NAMESPACE::decayed(counting == Counting::all ? gap->trace : std::min(gap->trace, 1.0),
+                                std::max(0.0, now - gap[-1].end) * exponents()[position]);
+}
+
 void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes) {
   const auto first = static_cast<std::uint32_t>(neurons_.size() * part / gaps_.size());
   const auto end = static_cast<std::uint32_t>(neurons_.size() * (part + 1) / gaps_.size());
@@ -47,8 +53,9 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
     spikes.read(neurons_[position], steps);
     size += history_.impl().past[position].steps.size() + steps.size() + 2;
   }
-  if (gaps_[part].size() < size) {
-    gaps_[part] = LargeArray<Gap>(size + size / 8);
+  const std::optional<SlowTraces>& slow = history_.impl().slow;
+  if (traces_before_[part].size() < size) {
+    gaps_[part] = LargeArray<Gap>((size + size / 8) * (slow ? 2 : 1));
     traces_before_[part] = LargeArray<double>(size + size / 8);
   }
   Gap* next = gaps_[part].data();
@@ -60,7 +67,7 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
   for (std::uint32_t position = first; position < end; ++position) {
     const PastSpikes& past = history_.impl().past[position];
     TargetGaps& target = targets_[position];
-    const Gap* oldest = next + 1;
+    Gap* const oldest = next + 1;
     *next++ = {0, 0};
     *next++ = {Gap::never, 0};
     target.before.fill(0);
@@ -78,8 +85,11 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
       add_spike(step, past.traces.back());
     }
 
-    if (const std::optional<SlowTraces>& slow = history_.impl().slow)
-      present_slow_traces_[position] = slow->of(position).data() + (target.present - oldest);
+    if (slow) {
+      slow_distances_[position] = size;
+      for (Gap* beside = oldest + size; const double trace : slow->of(position)) *beside++ = {trace};
+      next[size - 1] = {};
+    }
     double* before = &traces_before_[part][oldest - gaps_[part].data()];
     present_traces_before_[position] = before + (target.present - oldest);
     *before = 0;

@@ -19,7 +19,8 @@ struct alignas(16) Gap {
   static constexpr double never = 0x1p40;
 
   double end = 0;
-  /// At its start: a target's trace, which is 0 only before its first spike, or lambda times a source's.
+  /// At its start: a target's trace, which is 0 only before its first spike, or a source's, for pair STDP
+  /// times lambda.
   double trace = 0;
 };
 
@@ -63,10 +64,11 @@ class ReplayTargets {
   double trace_before(std::uint32_t position, const Gap* gap) const {
     return present_traces_before_[position][gap - targets_[position].present];
   }
-  /// If the model has_slow_traces(): that of the spike which ends the gap.
-  double slow_trace_at_end(std::uint32_t position, const Gap* gap) const {
-    return present_slow_traces_[position][gap - targets_[position].present];
-  }
+  /// In step `now`, without its spikes. That must not lie beyond the gap.
+  double trace_at(std::uint32_t position, const Gap* gap, double now, Counting counting) const;
+  /// If the model has_slow_traces(): so many gaps behind each of that target's lies another, whose `end` is
+  /// the slow trace of the spike which ends the first.
+  std::size_t distance_to_slow_traces(std::uint32_t position) const { return slow_distances_[position]; }
 
  private:
   const Model& model_;
@@ -80,7 +82,7 @@ class ReplayTargets {
   std::vector<LargeArray<Gap>> gaps_;              // by part
   std::vector<LargeArray<double>> traces_before_;  // by part and gap
   std::vector<const double*> present_traces_before_;
-  std::vector<const double*> present_slow_traces_;
+  std::vector<std::size_t> slow_distances_;
   std::span<const double> decays_;
 };
 

@@ -16,10 +16,9 @@ constexpr std::size_t usual_source_gaps = 1 << 16;
 }  // namespace
 
 void RowReplayer::add(const LearningRow& row) {
-  if (is_declared(model_.synapse_types[row.type])) {
-    if (!declared_) declared_.emplace(model_, sources_, targets_, spikes_);
-    return declared_->add(row);
-  }
+  if (model_.synapse_types[row.type].transmitter)
+    return modulated_.try_emplace(row.type, model_, sources_, targets_, spikes_, row.type)
+        .first->second.replay(row);
   KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
   if (known.first_gap == 0) return targets_.rounds(row.type).pass_all(row);
@@ -44,17 +43,36 @@ void RowReplayer::admit_waiting() {
 RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
   spikes_.read(source, steps_);
   const std::size_t gaps = steps_.size() + 2;
-  if (type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
-    finish_pair_stdp();
+  if (type != type_ || used_gaps_ + gaps > lanes_.fallen_distance) {
+    finish();
     type_ = type;
-    visit_pair_stdp(targets_.type(type_),
+    rule_.reset();
+    declared_.reset();
+    visit_pair_stdp(targets_.type(type),
                     [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
-    source_gaps_.reserve(std::max(usual_source_gaps, gaps));
+    if (!rule_) declared_.emplace(declared_state(targets_.type(type)).value(), model_.step_ms);
+    lanes_.rule = declared_ ? &*declared_ : nullptr;
+    // It begins small, since a reader of weights makes many replayers.
+    lanes_.fallen_distance = std::max(std::min(usual_source_gaps, 2 * lanes_.fallen_distance + 512), gaps);
+    source_gaps_.resize(lanes_.fallen_distance * (declared_ ? 2 : 1));
   }
   const SourceTrace& trace = sources_.trace(type, source);
-  const auto first_gap = static_cast<std::uint32_t>(source_gaps_.size() + 1);
-  if (!steps_.empty()) add_source_gaps(trace);
+  const auto first_gap = static_cast<std::uint32_t>(used_gaps_ + 1);
+  if (!steps_.empty()) {
+    source_gaps_[used_gaps_++] = {static_cast<double>(trace.last_step)};
+    declared_ ? add_declared_gaps(trace) : add_source_gaps(trace);
+    source_gaps_[used_gaps_++] = {Gap::never, 0};
+  }
   return known_[source % replay_window] = {source, steps_.empty() ? 0 : first_gap};
+}
+
+void RowReplayer::add_declared_gaps(SourceTrace trace) {
+  for (const Step step : steps_) batch_.add(targets_.type(type_), step, trace);
+  for (const Arrival& arrival : batch_.advance_all()) {
+    const auto [first, second] = declared_->fallen(*arrival.before, arrival.step);
+    source_gaps_[used_gaps_ + lanes_.fallen_distance] = {first, second};
+    source_gaps_[used_gaps_++] = {static_cast<double>(arrival.step), arrival.before->first};
+  }
 }
 
 void RowReplayer::add_source_gaps(SourceTrace trace) {
@@ -66,24 +84,17 @@ void RowReplayer::add_source_gaps(SourceTrace trace) {
     rule.list_exponents((step - std::exchange(previous, step)) * model_.step_ms, exponents);
   math::exp(decays_);
 
-  source_gaps_.push_back({static_cast<double>(trace.last_step)});
   const double* decays = decays_.data();
   for (const Step step : steps_) {
-    source_gaps_.push_back({static_cast<double>(step), rule.gain(trace)});
+    source_gaps_[used_gaps_++] = {static_cast<double>(step), rule.gain(trace)};
     rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
-  source_gaps_.push_back({Gap::never, 0});
 }
 
 void RowReplayer::finish() {
-  finish_pair_stdp();
-  if (declared_) declared_->finish();
-}
-
-void RowReplayer::finish_pair_stdp() {
   admit_waiting();
   empty_lanes(type_, model_.step_ms, targets_, lanes_);
-  source_gaps_.clear();
+  used_gaps_ = 0;
   known_.assign(replay_window, {});
 }
 

@@ -4,8 +4,9 @@
 // synapse through many spikes: its weight is fetched once, and nothing is delivered.
 #pragma once
 
+#include <map>
 #include "simulator/replay/lanes.hpp"
-#include "simulator/replay/rule_replayer.hpp"
+#include "simulator/replay/modulated_replayer.hpp"
 
 namespace spikemux::sim {
 
@@ -32,24 +33,28 @@ class RowReplayer {
   KnownSource know(SynapseType type, SourceId source);
   /// Of the spikes in steps_.
   void add_source_gaps(SourceTrace trace);
+  void add_declared_gaps(SourceTrace trace);
   void admit_waiting();
-  void finish_pair_stdp();
 
   const Model& model_;
   const ReplaySources& sources_;
   const ReplayTargets& targets_;
   const SpikeTrains& spikes_;
 
-  std::optional<RuleReplayer> declared_;  // from the first row of a DeclaredRule on
-  SynapseType type_ = 0;                  // of all that wait
+  std::map<SynapseType, ModulatedReplayer> modulated_;
+  SynapseType type_ = 0;  // of all that wait
+  // It has one of these two.
   std::optional<StdpTraceRule> rule_;
+  std::optional<SteppedRule> declared_;
   Lanes lanes_{};
   std::array<WaitingSynapse, Lanes::most_waiting> waiting_{};
   std::size_t waiting_count_ = 0;
-  std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
+  std::vector<Gap> source_gaps_;  // It grows only while no synapse waits. See Lanes::fallen_distance.
+  std::size_t used_gaps_ = 0;
   std::vector<KnownSource> known_ = std::vector<KnownSource>(replay_window);
   std::vector<Step> steps_;
   std::vector<double> decays_;
+  TraceBatch batch_{model_.step_ms};
 };
 
 }  // namespace spikemux::sim

@@ -61,6 +61,8 @@ struct RuleState {
   /// Learned::own at time 0. Without it, a synapse keeps only its weight.
   std::optional<double> own = {};
   std::optional<DeclaredModulator> modulator = {};
+  /// If the handlers never read has_paired, it is quicker to say so.
+  bool reads_has_paired = true;
 };
 
 /// What one synapse keeps.

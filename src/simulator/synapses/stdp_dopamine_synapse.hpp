@@ -44,7 +44,8 @@ struct StdpDopamineSynapse {
   RuleState state() const {
     return {.source = {tau_plus, Kplus},
             .own = c,
-            .modulator = DeclaredModulator{tau_n, n, 1 / tau_n, b, tau_c, {Wmin, Wmax}}};
+            .modulator = DeclaredModulator{tau_n, n, 1 / tau_n, b, tau_c, {Wmin, Wmax}},
+            .reads_has_paired = false};
   }
 
   void at_target_spike(Learned& synapse, const AtTargetSpike& seen) const {

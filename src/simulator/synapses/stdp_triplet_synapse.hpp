@@ -38,7 +38,8 @@ struct StdpTripletSynapse {
   RuleState state() const {
     return {.source = {tau_plus, Kplus},
             .second_source = DeclaredTrace{tau_plus_triplet, Kplus_triplet},
-            .has_slow_target = true};
+            .has_slow_target = true,
+            .reads_has_paired = false};
   }
 
   void at_target_spike(Learned& synapse, const AtTargetSpike& seen) const {

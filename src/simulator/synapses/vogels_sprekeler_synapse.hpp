@@ -27,7 +27,7 @@ struct VogelsSprekelerSynapse {
              {"Kplus", &Self::Kplus, not_negative, SynapseRole::initial}}};
   }
 
-  RuleState state() const { return {.source = {tau, Kplus}}; }
+  RuleState state() const { return {.source = {tau, Kplus}, .reads_has_paired = false}; }
 
   void at_target_spike(Learned& synapse, const AtTargetSpike& seen) const {
     synapse.weight = at_most(std::abs(synapse.weight) + eta * seen.source_trace, Wmax);

@@ -25,6 +25,13 @@ class Modulation {
   static constexpr Step period = 1 << 16;
   static constexpr double most_bytes = 24.0 * period;
 
+  /// At the end of a step. The own trace has fallen by `decay` since the segment began.
+  struct Point {
+    double integral = 0;  ///< Of decay * (level - baseline).
+    double decay = 1;
+    std::uint32_t segment = 0;
+  };
+
   /// At step 0.
   explicit Modulation(double level) : level_(level) {}
 
@@ -55,18 +62,17 @@ class Modulation {
     move(synapse, *start, end, range);
   }
 
+  /// For advance() on vectors: the points from first() on, and the step from which on they share a segment.
+  const Point* points() const { return points_.data(); }
+  Step start_of_last_segment() const {
+    return first_ + (std::ranges::lower_bound(points_, ends_.size(), {}, &Point::segment) - points_.begin());
+  }
+
   void save(ByteWriter& out) const;
   /// Throws FormatError.
   void load(ByteReader& in);
 
  private:
-  /// At the end of a step. The own trace has fallen by `decay` since the segment began.
-  struct Point {
-    double integral = 0;  ///< Of decay * (level - baseline).
-    double decay = 1;
-    std::uint32_t segment = 0;
-  };
-
   static void move(Learned& synapse, const Point& from, const Point& to, WeightRange range) {
     const double own_at_start = synapse.own / from.decay;
     synapse.weight = range.clamp(synapse.weight + own_at_start * (to.integral - from.integral));

@@ -72,6 +72,12 @@ void RuleColumns::pass_source_spikes(const SynapseTypeSpec& type, std::size_t si
   HWY_DYNAMIC_DISPATCH(pass_sources)(type, *this, size);
 }
 
+std::array<double, 2> SteppedRule::fallen(const SourceTrace& trace, Step step) const {
+  const double steps = step - trace.last_step;
+  return {HWY_NAMESPACE::decayed(trace.first, steps * source_exponent),
+          HWY_NAMESPACE::decayed(trace.second, steps * second_source_exponent)};
+}
+
 SteppedRule::SteppedRule(const RuleState& declared, double step_ms)
     : state(declared),
       horizon(stdp_horizon(state.source.tau_ms, step_ms)),

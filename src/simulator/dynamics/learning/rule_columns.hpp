@@ -48,6 +48,9 @@ struct SteppedRule {
   /// For so many steps after the source's spike that left this trace, the target's spikes pair with it.
   Step pairing_steps(const SourceTrace& trace) const { return trace.first == 0 ? 0 : horizon; }
 
+  /// Both of the source's traces, just before its next spike.
+  std::array<double, 2> fallen(const SourceTrace& trace, Step step) const;
+
   RuleState state;
   Step horizon;
   // The trace_exponent()s.

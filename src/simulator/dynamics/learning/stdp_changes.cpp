@@ -93,22 +93,13 @@ HWY_NOINLINE void bring_within_bound(StdpWork& work, const Synapse& synapse) {
 template <class Synapse>
 HWY_NOINLINE void depress_row_vectors(StdpWork& work, const Synapse& synapse) {
   const WeightRule<Synapse, Doubles> rule(synapse);
-  const hn::RebindToFloat<Ints> floats;
-  const hn::Half<decltype(floats)> half;
-  const RowVectorWriter writer(work.batch->synapses);
-  const RowVectors& list = work.row_vectors;
-  std::byte* base = work.batch->base;
-  float* copies = work.deliveries.weights;
+  const RowVectorWriter writer(work);
   const auto lowered = [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
     return rule.lowered(hn::Load(d, &work.weights[i]), hn::Load(d, &work.traces[i]));
   };
-  for (std::size_t nth = 0, size = list.size; nth < size; ++nth) {
+  for (std::size_t nth = 0, size = work.row_vectors.size; nth < size; ++nth) {
     if (nth % (StdpWork::stride / int_lanes) == 0) work.fetch_some();
-    const V front = lowered(nth * int_lanes), back = lowered(nth * int_lanes + lanes);
-    const std::size_t unused = list.unused_lanes[nth];
-    writer.write(front, back, unused, base + list.offsets[nth]);
-    hn::BlendedStore(hn::Combine(floats, hn::DemoteTo(half, back), hn::DemoteTo(half, front)),
-                     hn::RebindMask(floats, used_lanes(unused)), floats, copies + list.synapses[nth]);
+    writer.write(nth, lowered(nth * int_lanes), lowered(nth * int_lanes + lanes));
   }
 }
 #endif

@@ -62,8 +62,8 @@ void StdpKernel::pass_oldest() {
   }
   set_pace(potentiation_fetches * pairings_per_synapse_ + depression_fetches);
   if (declared) {
-    if (!rule_changes_) rule_changes_ = std::make_unique<RuleChanges>(work);
-    rule_changes_->change_weights({*declared, work.step_ms});
+    if (!rule_changes_) rule_changes_ = std::make_unique<RuleChanges>();
+    rule_changes_->change_weights(work, {*declared, work.step_ms});
   } else {
     change_weights(work);
   }

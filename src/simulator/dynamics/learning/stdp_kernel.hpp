@@ -18,7 +18,7 @@ struct StdpDeliveries {
 };
 
 struct StdpWork;
-class RuleChanges;
+struct RuleChanges;
 
 /// One for each worker. It holds its last batches back until it knows the next, whose records then come from
 /// memory while it computes.

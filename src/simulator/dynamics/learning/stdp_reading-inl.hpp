@@ -76,9 +76,9 @@ class RecordReader {
   }
 
   /// Most vectors go on with the row of the synapse before them, and then need no offsets to read it.
-  template <std::size_t address_bytes>
+  template <std::size_t address_bytes, std::size_t doubles>
   HWY_INLINE void read_long_rows() {
-    constexpr std::size_t record_bytes = address_bytes + sizeof(double);
+    constexpr std::size_t record_bytes = address_bytes + doubles * sizeof(double);
     const auto goes_on = [&](std::size_t i) {
       return i + int_lanes <= size_ && *(marks_ + i - 1) == marks_[i + int_lanes - 1];
     };
@@ -92,8 +92,8 @@ class RecordReader {
         i += int_lanes;
         continue;
       }
-      // The 16 bytes that end with a record.
-      const std::byte* pairs = base_ + hn::GetLane(rows.offset) + record_bytes - 2 * sizeof(double);
+      // The 16 bytes that end with a weight.
+      const std::byte* pairs = base_ + hn::GetLane(rows.offset) + address_bytes - sizeof(double);
       do {
         store(i, rows);
         const auto load_part = [&](std::size_t part) SPIKEMUX_INLINE_LAMBDA {
@@ -185,9 +185,9 @@ HWY_NOINLINE inline void read_any_rows(StdpWork& work, Stride& stride) {
   RecordReader(work, stride).read_any_rows();
 }
 
-template <std::size_t address_bytes>
+template <std::size_t address_bytes, std::size_t doubles>
 HWY_NOINLINE void read_long_rows(StdpWork& work, Stride& stride) {
-  RecordReader(work, stride).read_long_rows<address_bytes>();
+  RecordReader(work, stride).read_long_rows<address_bytes, doubles>();
 }
 
 #if HWY_TARGET <= HWY_AVX3
@@ -255,16 +255,17 @@ using ReadStride = void (*)(StdpWork&, Stride&);
 /// Gives the batch's synapses their lanes.
 HWY_INLINE ReadStride choose_reader(StdpWork& work) {
 #if HWY_TARGET <= HWY_AVX3
-  if (!is_declared(*work.batch->synapses.type) && list_row_vectors(work)) return read_row_vectors;
+  if (work.batch->synapses.doubles == 1 && list_row_vectors(work)) return read_row_vectors;
 #endif
   const StdpBatch& batch = *work.batch;
   work.row_vectors.size = 0;
   work.used_lanes = batch.size;
   constexpr std::size_t long_row = 8 * int_lanes;
-  constexpr std::array by_address = {read_long_rows<2>, read_long_rows<3>, read_long_rows<4>};
-  return batch.size < long_row * batch.row_count || batch.synapses.doubles > 1
+  constexpr std::array by_size = {read_long_rows<2, 1>, read_long_rows<3, 1>, read_long_rows<4, 1>,
+                                  read_long_rows<2, 2>, read_long_rows<3, 2>, read_long_rows<4, 2>};
+  return batch.size < long_row * batch.row_count
              ? read_any_rows
-             : by_address[batch.synapses.address_bytes - 2];
+             : by_size[3 * (batch.synapses.doubles - 1) + batch.synapses.address_bytes - 2];
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE::stdp

@@ -93,27 +93,40 @@ class RowVectorReader {
   std::size_t third_;
 };
 
+HWY_INLINE hn::Mask<Ints> used_lanes(std::size_t unused) { return {static_cast<__mmask16>(~0U << unused)}; }
+
+/// Puts new weights into the records and the deliveries.
 class RowVectorWriter {
  public:
-  HWY_INLINE explicit RowVectorWriter(const LearningSynapses& synapses)
-      : orders_(record_orders[synapses.address_bytes - 2]), third_(orders_.third) {}
+  HWY_INLINE explicit RowVectorWriter(const StdpWork& work)
+      : orders_(record_orders[work.batch->synapses.address_bytes - 2]),
+        third_(orders_.third),
+        list_(work.row_vectors),
+        base_(work.batch->base),
+        delivered_(work.deliveries.weights) {}
 
-  HWY_INLINE void write(V front, V back, std::size_t unused, std::byte* records) const {
-#pragma GCC unroll 3
+  HWY_INLINE void write(std::size_t nth, V front, V back) const {
+    const std::size_t unused = list_.unused_lanes[nth];
+    std::byte* records = base_ + list_.offsets[nth];
     for (std::size_t vector = 0; vector < 3; ++vector) {
       _mm512_mask_storeu_epi8(records + (vector == 2 ? third_ : vector * line_bytes),
                               orders_.written[unused][vector],
                               permuted(_mm512_load_si512(orders_.records[vector].data()),
                                        _mm512_castpd_si512(front.raw), _mm512_castpd_si512(back.raw)));
     }
+    const hn::RebindToFloat<Ints> floats;
+    const hn::Half<decltype(floats)> half;
+    hn::BlendedStore(hn::Combine(floats, hn::DemoteTo(half, back), hn::DemoteTo(half, front)),
+                     hn::RebindMask(floats, used_lanes(unused)), floats, delivered_ + list_.synapses[nth]);
   }
 
  private:
   const RecordOrders& orders_;
   std::size_t third_;
+  const RowVectors& list_;
+  std::byte* base_;
+  float* delivered_;
 };
-
-HWY_INLINE hn::Mask<Ints> used_lanes(std::size_t unused) { return {static_cast<__mmask16>(~0U << unused)}; }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE::stdp
 HWY_AFTER_NAMESPACE();
