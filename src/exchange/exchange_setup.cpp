@@ -45,9 +45,10 @@ group::RouteShape shape_for(const ExchangeOptions& options) {
 void compare_options(const ExchangeOptions& options, Communicator& communicator) {
   const std::array<std::pair<const char*, std::uint64_t>, 6> settings{{
       {"placement", options.placement.digest()},
-      {"number of threads", options.threads},
       {"number of synapse types", options.synapse_types},
       {"compression", static_cast<std::uint64_t>(options.compression)},
+      // Otherwise a process's threads are its own affair.
+      {"number of threads", options.compression == Compression::off ? options.threads : 0},
       {"sharing", static_cast<std::uint64_t>(options.sharing)},
       {"hubs", checksum(std::as_bytes(std::span(options.hubs)))},
   }};

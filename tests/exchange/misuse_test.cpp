@@ -189,7 +189,6 @@ TEST(Misuse, ProcessesWithDifferentOptions) {
   const Placement placement = Placement::round_robin(10, 2);
   const std::vector<std::pair<ExchangeOptions, std::string>> others{
       {{Placement::round_robin(11, 2)}, "placement"},
-      {{placement, 2}, "threads"},
       {{placement, 1, 2}, "synapse types"},
       {{placement, 1, 1, Compression::off}, "compression"}};
   for (const auto& other : others) {
@@ -199,6 +198,23 @@ TEST(Misuse, ProcessesWithDifferentOptions) {
                         communicator.rank() == 0 ? ExchangeOptions{placement} : other.first);
       build(exchange, {0});
       EXPECT_REFUSED(exchange.connect(), other.second);
+    });
+  }
+}
+
+TEST(Misuse, OnlyWithoutCompressionMustProcessesHaveEquallyManyThreads) {
+  for (const Compression compression : {Compression::automatic, Compression::off}) {
+    with_communicators(2, [&](Communicator& communicator) {
+      const std::unique_ptr<Workers> pool = make_thread_pool(1);
+      Exchange exchange(communicator, *pool,
+                        {Placement::round_robin(10, 2), communicator.rank() + 1, 1, compression});
+      build(exchange, {0});
+      if (compression == Compression::off) {
+        EXPECT_REFUSED(exchange.connect(), "threads");
+      } else {
+        exchange.connect();
+        exchange.close();
+      }
     });
   }
 }

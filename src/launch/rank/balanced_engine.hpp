@@ -45,6 +45,8 @@ class BalancedEngine final : public PortionedSimulation {
   Duration compute_per_step() const;
   /// The time that the first engine's build took, with the calibration.
   Duration build_time() const { return first_build_time_; }
+  /// An estimate of what it takes to save, build and load.
+  Duration move_time() const { return move_time_; }
   std::uint64_t moves() const { return agreed_.number > 0 ? agreed_.number - 1 : 0; }
 
  private:

@@ -1,4 +1,7 @@
 #include "launch/rank/rank.hpp"
+
+#include <fmt/format.h>
+
 #include "launch/folder/checks/label.hpp"
 
 #include "launch/folder/checks/finish.hpp"
@@ -8,6 +11,7 @@
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
+#include "launch/rank/rank_workers.hpp"
 #include "launch/rank/report.hpp"
 #include "launch/rank/steered_engine.hpp"
 #include "launch/system/files.hpp"
@@ -63,10 +67,15 @@ class RankRun {
   Outcome build_and_simulate() {
     try {
       if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) sync_terms_or_fetch_them();
-      workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
+      workers_.emplace(job_.settings, context_.cores.workers(), context_.cores.of(context_.core_share),
+                       binding_, [this](const std::string& text) {
+                         monitor_.on_notice(fmt::format("rank {} {}", communicator_.rank(), text));
+                       });
       engine_ = job_.manifest.has_changes()
                     ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()
                     : &plain_.emplace(job_, communicator_, *workers_, monitor_);
+      monitor_.stop_for_workers(
+          [this](Step step, TimePoint now) { return is_change_of_workers_due(step, now); });
       while (!simulate_and_leave()) continue;
     } catch (const std::exception& error) {
       // Once the report is there, all results are safe, and only the farewell failed.
@@ -117,7 +126,10 @@ class RankRun {
     RunResult result = spikemux::run(simulation, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;
-    if (!result.finished && !user_wants_stop()) return false;
+    if (!result.finished && !user_wants_stop()) {
+      workers_->change_if_due([this] { engine_->forget_engine(); });
+      return false;
+    }
     if (!result.finished) monitor_.keep_stopping();
     job_.check_folder();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
@@ -147,6 +159,14 @@ class RankRun {
     return true;
   } catch (const EpochEnded&) {
     return false;
+  }
+
+  bool is_change_of_workers_due(Step step, TimePoint now) {
+    if (workers_->wants_figures(now)) {
+      const Step last_step = job_.is_served ? max_step : job_.model.last_step;
+      workers_->note({now, step, engine_->stats().wait_for_workers}, last_step, engine_->move_time());
+    }
+    return workers_->is_change_due();
   }
 
   /// Collective.
@@ -181,7 +201,7 @@ class RankRun {
   Monitor monitor_;
   std::unique_ptr<Disk> disk_ =
       monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder, job_.on_failed_creation));
-  std::unique_ptr<Workers> workers_;
+  std::optional<RankWorkers> workers_;
   std::optional<BalancedEngine> plain_;
   std::optional<SteeredEngine> steered_;
   BalancedEngine* engine_ = nullptr;  // of one of those two

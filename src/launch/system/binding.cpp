@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "launch/system/limits.hpp"
 #include "spikemux/core_set.hpp"
@@ -15,11 +17,14 @@ namespace spikemux::launch {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 constexpr Duration shortest_review = 50ms;
 constexpr double crowded_share = 0.25;
 constexpr double calm_share = 0.1;
 constexpr Duration calm_before_binding = 2s;
+
+Descriptor own_statistics() { return Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)); }
 
 /// How long a thread has been ready without a core. 0 where the kernel does not tell.
 Duration time_queued(const Descriptor& statistics) {
@@ -40,16 +45,37 @@ void keep_memory_local() {
   if (policy == MPOL_DEFAULT) syscall(SYS_set_mempolicy, MPOL_LOCAL, nullptr, 0);
 }
 
+/// Those on which a thread that spins for `span` has to queue.
+std::vector<unsigned> crowded_within(Duration span, std::span<const unsigned> cores) {
+  std::vector<Duration> queued(cores.size());
+  {
+    std::vector<std::jthread> spinners;
+    for (std::size_t i = 0; i < cores.size(); ++i) {
+      spinners.emplace_back([&, i] {
+        CoreSet({cores[i]}).bind_this_thread();
+        const Descriptor statistics = own_statistics();
+        const Duration before = time_queued(statistics);
+        for (const TimePoint end = Clock::now() + span; Clock::now() < end;) continue;
+        queued[i] = time_queued(statistics) - before;
+      });
+    }
+  }
+  std::vector<unsigned> crowded;
+  for (std::size_t i = 0; i < cores.size(); ++i) {
+    if (queued[i] > crowded_share * span) crowded.push_back(cores[i]);
+  }
+  return crowded;
+}
+
 }  // namespace
 
 Binding::Binding(std::span<const unsigned> cores)
-    : cores_(cores), allowed_(allowed_cores()), holds_(!cores.empty()) {}
+    : cores_(cores.begin(), cores.end()), allowed_(allowed_cores()), holds_(!cores.empty()) {}
 
 void Binding::enrol(Worker worker) {
   if (cores_.empty()) return;
   keep_memory_local();
-  BoundWorker bound{gettid(), cores_[worker],
-                    Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC))};
+  BoundWorker bound{gettid(), cores_[worker], own_statistics()};
   bound.queued = time_queued(bound.statistics);
   const std::lock_guard lock(mutex_);
   apply(workers_.emplace_back(std::move(bound)));
@@ -58,16 +84,22 @@ void Binding::enrol(Worker worker) {
 void Binding::review(TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (now - reviewed_ < shortest_review) return;
+  const Duration period = now - std::exchange(reviewed_, now);
   Duration longest{};
+  std::vector<unsigned> taken;
   for (BoundWorker& bound : workers_) {
     const Duration before = std::exchange(bound.queued, time_queued(bound.statistics));
-    longest = std::max(longest, bound.queued - before);
+    const Duration queued = std::max(Duration(), bound.queued - before);  // A thread may have ended.
+    longest = std::max(longest, queued);
+    crowding_.queued += queued;
+    if (queued > crowded_share * period) taken.push_back(bound.core);
   }
-  const double share = to_seconds(longest) / to_seconds(now - std::exchange(reviewed_, now));
+  const double share = to_seconds(longest) / to_seconds(period);
   if (share > calm_share) calm_since_ = now;
-  const bool flips = holds_ ? share > crowded_share : now - calm_since_ > calm_before_binding;
+  const bool flips = holds_ ? !taken.empty() : now - calm_since_ > calm_before_binding;
   if (workers_.empty() || !flips) return;
   holds_ = !holds_;
+  crowding_.taken = std::move(taken);  // none after a calm while
   for (const BoundWorker& bound : workers_) apply(bound);
 }
 
@@ -76,8 +108,39 @@ bool Binding::holds() const {
   return holds_;
 }
 
+Binding::Crowding Binding::crowding() const {
+  const std::lock_guard lock(mutex_);
+  return crowding_;
+}
+
+void Binding::start_over(std::span<const unsigned> cores) {
+  const std::lock_guard lock(mutex_);
+  holds_ = false;
+  for (const BoundWorker& bound : workers_) apply(bound);
+  workers_.clear();
+  cores_.assign(cores.begin(), cores.end());
+  holds_ = !cores.empty();
+  crowding_.taken.clear();
+}
+
 void Binding::apply(const BoundWorker& bound) const {
   CoreSet(holds_ ? std::vector{bound.core} : allowed_).bind_thread(bound.thread);
+}
+
+std::vector<unsigned> find_taken(std::span<const unsigned> cores) {
+  // The second look tells a lasting program from a passing one.
+  return crowded_within(150ms, crowded_within(20ms, cores));
+}
+
+Duration time_idle(unsigned core) {
+  std::ifstream lines("/proc/stat");
+  const std::string wanted = "cpu" + std::to_string(core);
+  for (std::string line, name; std::getline(lines, line) && line.starts_with("cpu");) {
+    std::int64_t user = 0, nice = 0, system = 0, idle = 0, waiting_for_disk = 0;
+    std::istringstream(line) >> name >> user >> nice >> system >> idle >> waiting_for_disk;
+    if (name == wanted) return (idle + waiting_for_disk) * (Duration(1s) / sysconf(_SC_CLK_TCK));
+  }
+  return {};
 }
 
 }  // namespace spikemux::launch

@@ -25,6 +25,15 @@ class Binding {
   void review(TimePoint now);
   bool holds() const;
 
+  struct Crowding {
+    Duration queued{};            ///< How long the workers have had to queue for a core, in sum.
+    std::vector<unsigned> taken;  ///< The cores on which they did, when they were last unbound.
+  };
+  /// As of the last review.
+  Crowding crowding() const;
+  /// Unbinds and forgets the workers. Others may then enrol for these cores.
+  void start_over(std::span<const unsigned> cores);
+
  private:
   struct BoundWorker {
     pid_t thread = 0;
@@ -35,13 +44,20 @@ class Binding {
 
   void apply(const BoundWorker& bound) const;
 
-  std::span<const unsigned> cores_;
+  std::vector<unsigned> cores_;
   std::vector<unsigned> allowed_;
   mutable std::mutex mutex_;
   std::vector<BoundWorker> workers_;
   bool holds_;
+  Crowding crowding_;
   TimePoint reviewed_ = std::chrono::steady_clock::now();
   TimePoint calm_since_;
 };
+
+/// Those of the cores that another thread keeps busy. Looking takes 20 ms, and longer if it finds some.
+std::vector<unsigned> find_taken(std::span<const unsigned> cores);
+
+/// How long a core has been idle since the machine started, or 0 if the kernel does not tell.
+Duration time_idle(unsigned core);
 
 }  // namespace spikemux::launch

@@ -99,6 +99,11 @@ double mean_delay_steps(const Model& model, const Projection& projection) {
   return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
 }
 
+Thread even_threads(const EngineOptions& options, Worker workers) {
+  if (options.compression == Compression::off || options.threads < workers) return options.threads;
+  return options.threads / workers * workers;
+}
+
 ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
                                  const RowTypes& row_types, const EngineOptions& options) {
   double connections = 0;
@@ -109,11 +114,12 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
     if (own > 0) delay_steps += own * mean_delay_steps(model, projection);
   }
   const double synapses = connections / placement.processes();
-  const InputGeometry::Process process = {
-      Share::largest(placement.largest_count(), 1, options.threads, workers), workers, model.interval_steps,
-      delay_bound(model), PortCounts(model)};
+  const Thread threads = even_threads(options, workers);
+  const InputGeometry::Process process = {Share::largest(placement.largest_count(), 1, threads, workers),
+                                          workers, model.interval_steps, delay_bound(model),
+                                          PortCounts(model)};
   return {.placement = placement,
-          .threads = options.threads,
+          .threads = threads,
           .synapse_types = row_types.size(),
           .compression = options.compression,
           .sharing = options.sharing,

@@ -18,6 +18,10 @@ double mean_delay_steps(const Model& model, const Projection& projection);
 double lane_cost(const InputGeometry::Process& process, double synapses, double mean_delay,
                  const InputGrid& grid, const DeliveryLimits& limits);
 
+/// The threads that a process's neurons are dealt to: equally many for each worker. Without compression they
+/// stay as given, since they then decide what is sent.
+Thread even_threads(const EngineOptions& options, Worker workers);
+
 ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
                                  const RowTypes& row_types, const EngineOptions& options);
 

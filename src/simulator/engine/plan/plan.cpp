@@ -217,7 +217,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double ring_allowance = drawn_queue_bytes(model);
   const auto process_for = [&](Step longest_delay) {
     return InputGeometry::Process{
-        Share::largest(most_neurons, placement.block_size(), options.threads, workers),
+        Share::largest(most_neurons, placement.block_size(), even_threads(options, workers), workers),
         workers,
         model.interval_steps,
         longest_delay,

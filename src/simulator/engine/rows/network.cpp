@@ -17,7 +17,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
                  const EngineOptions& options)
     : model_(model),
       placement_(options.placement(model, communicator.size())),
-      share_(placement_, communicator.rank(), options.threads, workers.size()),
+      share_(placement_, communicator.rank(), even_threads(options, workers.size()), workers.size()),
       grid_(model),
       wiring_(
           model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }, {},
