@@ -231,8 +231,10 @@ Report rehearse(const RehearsalRequest& request) {
     rehearsed[i]->rank.restart();
   });
   say(fmt::format("timing {:.10g} ms", last_step * model.step_ms));
-  side_by_side->run(
-      [&](Worker i) { rehearsed[i]->run = time_run(rehearsed[i]->rank, rehearsed[i]->activity, last_step); });
+  Lockstep lockstep(*side_by_side);
+  side_by_side->run([&](Worker i) {
+    rehearsed[i]->run = time_run(rehearsed[i]->rank, rehearsed[i]->activity, last_step, lockstep);
+  });
   return report_on(*rehearsed[chosen], request, count, bare_bytes);
 }
 

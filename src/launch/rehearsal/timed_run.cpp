@@ -33,26 +33,48 @@ Step prepare_batch(LoneRank& rank, const Activity& activity, Step step, Step las
     rank.prepare(interval, activity);
     step = interval.last;
   }
-  rank.wake_workers();
   return step;
 }
 
 }  // namespace
 
-TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step) {
+void Lockstep::meet() {
+  const std::uint32_t round = barrier_.gate().value();
+  barrier_.arrive();
+  while (!barrier_.gate().wait_while(round, std::chrono::milliseconds(100))) {
+    if (const std::exception_ptr failure = ranks_.failure()) std::rethrow_exception(failure);
+  }
+}
+
+Step Lockstep::least(Step own) {
+  least_ = max_step;
+  meet();
+  for (Step known = least_; own < known && !least_.compare_exchange_weak(known, own);) continue;
+  meet();
+  return least_;
+}
+
+TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step, Lockstep& lockstep) {
   TimedRun run{.result = {},
                .stats = rank.engine().stats(),
                .interval_times = {},
                .sent = rank.traffic(),
                .received = rank.others().traffic()};
-  for (Step step = 0; step < last_step;) {
-    const Step prepared = prepare_batch(rank, activity, step, last_step);
-    for (TimePoint start = Clock::now(); step < prepared;) {
+  Duration waited{};
+  for (Step step = 0, prepared = 0; step < last_step;) {
+    prepared = prepare_batch(rank, activity, prepared, last_step);
+    const Step prepared_by_all = lockstep.least(prepared);
+    rank.wake_workers();
+    lockstep.meet();
+    for (TimePoint start = Clock::now(); step < prepared_by_all;) {
       const Interval interval = interval_after(step, last_step, rank.model());
       run.result.recorded_spikes += rank.advance(interval).size();
       step = interval.last;
       if (step == last_step) rank.engine().close();
+      const TimePoint done = Clock::now();
+      lockstep.meet();
       const TimePoint now = Clock::now();
+      waited += now - done;
       run.interval_times.add(now - start);
       run.result.simulate += now - std::exchange(start, now);
     }
@@ -61,6 +83,7 @@ TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step) {
   run.result.last_step = last_step;
   run.result.totals = rank.engine().totals();
   run.stats = since(run.stats, rank.engine().stats());
+  run.stats.exchange.waiting += waited;
   run.sent = since(run.sent, rank.traffic());
   run.received = since(run.received, rank.others().traffic());
   return run;
