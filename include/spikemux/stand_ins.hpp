@@ -31,8 +31,10 @@ class StandIns {
 
   /// False only if no spike of these sources would reach the rank, so that prepare() need not get them.
   bool may_reach(SourceRange sources) const;
-  /// Packs and keeps the frames of the next exchange. Spikes of the rank's own sources are left out.
-  void prepare(Interval interval, std::span<const Spike> fired);
+  /// Packs and keeps the frames of the next exchange. Spikes of the rank's own sources are left out. Or,
+  /// if it `replaces_own`, the rank sends and receives those in place of the ones that it gives to the
+  /// exchange.
+  void prepare(Interval interval, std::span<const Spike> fired, bool replaces_own = false);
   /// Of the frames that are kept.
   std::size_t prepared_bytes() const;
   /// Lets the frames of all exchanges up to `step` arrive. An exchange without frames throws UsageError.

@@ -47,6 +47,18 @@ void expect_all_spikes(const Machines& machines, Rank rank, Routing routing, Ste
   EXPECT_EQ(lone.others.prepared_bytes(), 0);
 }
 
+TEST(StandIns, CanReplaceTheRanksOwnSpikes) {
+  LoneRouter lone(Machines::in_blocks(std::vector<std::string>(3), 3), 1, Routing::direct);
+  for (Step step = 1; step <= 3; ++step) lone.others.prepare({step, step}, spikes_at(step), true);
+  std::vector<Spike> received;
+  for (Step step = 1; step <= 3; ++step) {
+    lone.others.release(step);
+    lone.router.exchange({step, step}, std::vector<Spike>{{step, 4}}, {}, received);
+    std::ranges::sort(received);
+    EXPECT_EQ(received, spikes_at(step));
+  }
+}
+
 TEST(StandIns, EveryRankOfEveryPlanGetsEachSpikeOnce) {
   for (const auto& [processes, machines] : {std::pair{1, 1}, {3, 3}, {23, 1}, {23, 23}, {70, 1}, {70, 3}}) {
     for (Rank rank = 0; rank < static_cast<Rank>(processes); ++rank) {

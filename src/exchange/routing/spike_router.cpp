@@ -96,7 +96,8 @@ class SpikeRouter::Impl final : group::Round::Content {
   void begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
     const TimePoint start = open(interval, ballot, nullptr);
     if (subscribed_in_ != epoch_) throw UsageError("spikes are exchanged before subscribing in this epoch");
-    frames_.begin(interval, fired);
+    StandIns* const stand_ins = member_.options().stand_ins;
+    frames_.begin(interval, stand_ins != nullptr ? stand_ins->impl().in_place_of(interval, fired) : fired);
     under_way_ = &round_;
     round_.begin(*this);
     pause(start);

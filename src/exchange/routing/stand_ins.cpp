@@ -57,6 +57,7 @@ routing::Subscriptions StandIns::Impl::serve(const group::Layout& layout, const 
   }
   reaching_ = routing::union_of(std::move(reaching));
   frames_.clear();
+  own_.clear();
   prepared_bytes_ = released_step_ = 0;
   return needs.settle(plan, std::move(wishes));
 }
@@ -78,7 +79,7 @@ bool StandIns::Impl::may_reach(SourceRange sources) const {
   return next != reaching_.end() && next->first < sources.end;
 }
 
-void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
+void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired, bool replaces_own) {
   if (!placement_) throw UsageError("stand-ins need connect() first, and do not go with Compression::off");
   check_interval(interval);
   const routing::KeyCoder coder(interval);
@@ -90,6 +91,11 @@ void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
     }
     keys[placement_->rank_of(spike.source)].push_back(
         coder.key(placement_->index_of(spike.source), spike.step));
+  }
+
+  if (replaces_own) {
+    std::ranges::copy_if(fired, std::back_inserter(own_[interval.last]),
+                         [&](Spike spike) { return placement_->rank_of(spike.source) == rank_; });
   }
 
   std::vector<routing::Key> scratch;
@@ -112,6 +118,12 @@ void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
     prepared_bytes_ += message.size();
     frames_.push_back({interval.last, transfer.peer, std::move(message)});
   }
+}
+
+std::span<const Spike> StandIns::Impl::in_place_of(Interval interval, std::span<const Spike> fired) {
+  own_.erase(own_.begin(), own_.lower_bound(interval.last));
+  const auto found = own_.find(interval.last);
+  return found != own_.end() ? found->second : fired;
 }
 
 void StandIns::Impl::send(Rank to, std::span<const ByteView> parts) {
@@ -171,7 +183,9 @@ StandIns::~StandIns() = default;
 
 Transport& StandIns::transport() { return *impl_; }
 bool StandIns::may_reach(SourceRange sources) const { return impl_->may_reach(sources); }
-void StandIns::prepare(Interval interval, std::span<const Spike> fired) { impl_->prepare(interval, fired); }
+void StandIns::prepare(Interval interval, std::span<const Spike> fired, bool replaces_own) {
+  impl_->prepare(interval, fired, replaces_own);
+}
 std::size_t StandIns::prepared_bytes() const { return impl_->prepared_bytes(); }
 void StandIns::release(Step step) { impl_->release(step); }
 Traffic StandIns::traffic() const { return impl_->traffic(); }

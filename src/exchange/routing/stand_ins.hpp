@@ -22,7 +22,9 @@ class StandIns::Impl final : public Transport {
   routing::Subscriptions serve(const group::Layout& layout, const PlanOf& plan_of, const Placement& placement,
                                std::vector<routing::SourceSet> wanted, double slack);
   bool may_reach(SourceRange sources) const;
-  void prepare(Interval interval, std::span<const Spike> fired);
+  void prepare(Interval interval, std::span<const Spike> fired, bool replaces_own);
+  /// What the rank is to send. Valid until the next call.
+  std::span<const Spike> in_place_of(Interval interval, std::span<const Spike> fired);
   std::size_t prepared_bytes() const { return prepared_bytes_; }
   void release(Step step) { released_step_ = step; }
   Traffic traffic() const { return traffic_; }
@@ -66,6 +68,7 @@ class StandIns::Impl final : public Transport {
   std::map<Rank, PeerStream> links_;
   group::Header heard_;  // the rank's last, with its run, epoch and incarnation
   std::deque<Frame> frames_;
+  std::map<Step, std::vector<Spike>> own_;  // by the last step of their exchange
   std::size_t prepared_bytes_ = 0;
   Step released_step_ = 0;
   Traffic traffic_;

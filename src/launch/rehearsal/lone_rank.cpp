@@ -29,12 +29,15 @@ std::vector<SourceId> LoneRank::neurons() const {
 void LoneRank::prepare(Interval interval, Activity activity) {
   for (std::size_t i = 0; i < activity.size(); ++i) {
     const sim::NeuronRange neurons = model_.populations[i].neurons;
-    if (!others_.may_reach({neurons.first, neurons.first + neurons.size})) activity[i].rate_hz = 0;
+    const SourceRange range = {neurons.first, neurons.first + neurons.size};
+    const bool has_some =
+        placement_.count_below(number(), range.first) < placement_.count_below(number(), range.end);
+    if (!has_some && !others_.may_reach(range)) activity[i].rate_hz = 0;
   }
   for (Interval exchange{0, interval.first - 1}; exchange.last < interval.last;) {
     exchange = {exchange.last + 1, interval.last};
     exchange.last = sim::end_of_exchange(model_, exchange);
-    others_.prepare(exchange, maker_.make(exchange, activity));
+    others_.prepare(exchange, maker_.make(exchange, activity), !are_fair_samples(placement_));
   }
 }
 

@@ -8,6 +8,11 @@
 
 namespace spikemux::launch {
 
+/// Whether a rank's neurons tell the rates of all. Blocks of them miss small populations and distant areas.
+inline bool are_fair_samples(const Placement& placement) {
+  return placement.block_size() == 1 || placement.processes() == 1;
+}
+
 class LoneRank {
  public:
   /// Builds the rank's share, and stands at step 0. Keeps the references to the model and the workers.
@@ -23,7 +28,9 @@ class LoneRank {
   const StandIns& others() const { return others_; }
   Traffic traffic() const { return communicator_.traffic(); }
 
-  /// Makes up the others' spikes of the next interval that has none yet, and packs them.
+  /// Makes up the others' spikes of the next interval that has none yet, and packs them. Unless its neurons
+  /// are a fair sample, it makes up the rank's too: an area that hears only its own half would fall silent or
+  /// race.
   void prepare(Interval interval, Activity activity);
   /// Through the next prepared interval. Returns the spikes for the record, valid until the next call.
   std::span<const Spike> advance(Interval interval);

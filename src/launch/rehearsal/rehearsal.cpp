@@ -97,11 +97,6 @@ struct RehearsedRank {
   TimedRun run;
 };
 
-/// Whether a rank's neurons tell the rates of all. Blocks of them miss small populations and distant areas.
-bool are_fair_samples(const Placement& placement) {
-  return placement.block_size() == 1 || placement.processes() == 1;
-}
-
 /// Finds the rates on a rank of a run that deals its neurons out one by one. That rank's memory must not
 /// count as the rehearsed one's.
 Activity settle_on_a_sample(sim::Model model, Settings settings, const PartialActivity& known) {

@@ -5,7 +5,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -45,26 +47,29 @@ void keep_memory_local() {
   if (policy == MPOL_DEFAULT) syscall(SYS_set_mempolicy, MPOL_LOCAL, nullptr, 0);
 }
 
-/// Those on which a thread that spins for `span` has to queue.
-std::vector<unsigned> crowded_within(Duration span, std::span<const unsigned> cores) {
-  std::vector<Duration> queued(cores.size());
-  {
-    std::vector<std::jthread> spinners;
-    for (std::size_t i = 0; i < cores.size(); ++i) {
-      spinners.emplace_back([&, i] {
-        CoreSet({cores[i]}).bind_this_thread();
-        const Descriptor statistics = own_statistics();
-        const Duration before = time_queued(statistics);
-        for (const TimePoint end = Clock::now() + span; Clock::now() < end;) continue;
-        queued[i] = time_queued(statistics) - before;
-      });
-    }
-  }
-  std::vector<unsigned> crowded;
+/// For each core, the share of `span` for which a thread that spins there has to queue.
+std::vector<double> queueing_within(Duration span, std::span<const unsigned> cores) {
+  std::vector<double> shares(cores.size());
+  std::vector<std::jthread> spinners;
   for (std::size_t i = 0; i < cores.size(); ++i) {
-    if (queued[i] > crowded_share * span) crowded.push_back(cores[i]);
+    spinners.emplace_back([&, i] {
+      CoreSet({cores[i]}).bind_this_thread();
+      const Descriptor statistics = own_statistics();
+      const Duration before = time_queued(statistics);
+      for (const TimePoint end = Clock::now() + span; Clock::now() < end;) continue;
+      shares[i] = to_seconds(time_queued(statistics) - before) / to_seconds(span);
+    });
   }
-  return crowded;
+  spinners.clear();
+  return shares;
+}
+
+/// A busy thread takes half of one core, or less of several if the system moves it about.
+std::size_t busy_threads(std::span<const double> shares) {
+  constexpr double noise = 0.05;
+  double sum = 0;
+  for (const double share : shares) sum += share > noise ? std::min(share, 0.5) : 0;
+  return static_cast<std::size_t>(std::lround(2 * sum));
 }
 
 }  // namespace
@@ -128,8 +133,16 @@ void Binding::apply(const BoundWorker& bound) const {
 }
 
 std::vector<unsigned> find_taken(std::span<const unsigned> cores) {
+  if (busy_threads(queueing_within(20ms, cores)) == 0) return {};
   // The second look tells a lasting program from a passing one.
-  return crowded_within(150ms, crowded_within(20ms, cores));
+  std::vector<double> shares = queueing_within(150ms, cores);
+  std::vector<unsigned> taken(busy_threads(shares));
+  for (unsigned& core : taken) {
+    const auto most = std::ranges::max_element(shares);
+    core = cores[most - shares.begin()];
+    *most = 0;
+  }
+  return taken;
 }
 
 Duration time_idle(unsigned core) {

@@ -54,7 +54,8 @@ class Binding {
   TimePoint calm_since_;
 };
 
-/// Those of the cores that another thread keeps busy. Looking takes 20 ms, and longer if it finds some.
+/// One of the cores for each other thread that keeps them busy. Looking takes 20 ms, and longer if it finds
+/// some.
 std::vector<unsigned> find_taken(std::span<const unsigned> cores);
 
 /// How long a core has been idle since the machine started, or 0 if the kernel does not tell.
