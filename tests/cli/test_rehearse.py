@@ -62,6 +62,12 @@ def test_with_blocks_it_finds_the_rates_of_populations_that_the_rank_lacks(lab):
         assert blocks["rehearsal"]["rates_hz"] == pytest.approx(one_by_one["rehearsal"]["rates_hz"], rel=0.15)
 
 
+def test_with_blocks_the_deliveries_follow_the_given_rate_whatever_the_ranks_neurons_do(lab):
+    layout = "--processes", 2, "--threads", 2, "--workers", 1, "--sharing", "by-block", "--rank", 1
+    report = rehearse(lab, BALANCED, *layout, "--rate", 10)
+    assert report["synaptic_events"] == pytest.approx(report["synapses"] * 10 * 0.3, rel=0.04)
+
+
 @pytest.mark.parametrize("sharing", ["by-block", "by-target"])
 def test_it_plays_the_rank_with_most_work(lab, sharing):
     layout = ("--processes", 4, "--threads", 1, "--shares", "2,1,3,2", "--sharing", sharing)
