@@ -39,6 +39,12 @@ TEST(Shares, NoiseAndUnevenRanksOfOneMachineChangeNothing) {
   EXPECT_THAT(balance(machines_of(2, 4), std::vector<Capacity>{{1, 2}, {3, 2}, {3, 2}, {1, 2}}), Each(1));
 }
 
+TEST(Shares, AboutEqualMachinesGetEqualOnesBesideASlowOne) {
+  const Shares shares =
+      balance(machines_of(4, 4), std::vector<Capacity>{{0.95, 2}, {1.05, 2}, {2, 2}, {1, 2}});
+  EXPECT_THAT(shares, testing::ElementsAre(shares[3], shares[3], testing::Lt(0.5), testing::Gt(1)));
+}
+
 TEST(Shares, HubsAndVerySlowMachinesGetFew) {
   std::vector<Capacity> ranks(16, {1, 2});
   ranks[5].cost = 5;
@@ -87,6 +93,30 @@ TEST(Shares, ALastingDifferenceMovesOnceStayingHasCostAsMuch) {
   EXPECT_EQ(first_move(15, 10, seconds), std::nullopt) << "the rest of the run does not repay it";
 }
 
+TEST(Shares, AMachineThatStaysSlowShedsWithinAMinuteHoweverDearTheMove) {
+  const auto seconds = [](int /*period*/, int machine) { return machine == 0 ? 4.0 : 8.0; };
+  EXPECT_THAT(first_move(1000, 100, seconds), testing::Optional(testing::Le(60 / 8)));
+}
+
+TEST(Shares, DearMovesTakeLittleOfTheTimeWhileTheSlownessWanders) {
+  const Machines machines = machines_of(8, 8);
+  Shares shares = equal_shares(8);
+  std::optional<MoveJudge> judge(std::in_place, machines, shares);
+  double seconds = 0;
+  int moves = 0;
+  for (int period = 0; period < 5000; ++period) {
+    std::vector<MoveJudge::Period> ranks;
+    for (const double share : shares) ranks.push_back({4 * work_of(share), 100, 1.5});
+    ranks[period / 10 % 8].compute_s *= 2;
+    seconds += std::ranges::max(ranks, {}, &MoveJudge::Period::compute_s).compute_s;
+    if (const auto move = judge->note(ranks, 1e9)) {
+      shares = move->shares;
+      judge.emplace(machines, shares, std::vector<Machine>(), move->patience, ++moves > 0);
+    }
+  }
+  EXPECT_LT(100 * moves, 0.11 * seconds);
+}
+
 TEST(Shares, NoiseAndPassingSlownessNeverMove) {
   const auto noisy = [](int period, int machine) {
     return 3 + static_cast<double>(mix(2 * period + machine) % 100) / 100;
@@ -127,6 +157,11 @@ class JudgedRun {
     return moves;
   }
 
+  void begin_with(const Shares& shares) {
+    shares_ = shares;
+    judge_ = std::make_unique<MoveJudge>(machines_, shares_, hubs_);
+  }
+
   const Shares& shares() const { return shares_; }
 
  private:
@@ -154,6 +189,16 @@ TEST(Shares, ARecoveredMachineGetsItsShareBackAfterEachSlowSpell) {
         EXPECT_NEAR(std::reduce(run.shares().begin(), run.shares().end()), count, 1e-3);
       }
     }
+  }
+}
+
+TEST(Shares, EqualMachinesGetEqualOnesAfterACalibrationThatWasOff) {
+  for (const Shares& first : {Shares{0.81, 1.18, 0.95, 1.06}, Shares{0.9, 1.1, 1, 1}}) {
+    JudgedRun run(4, 0.2);
+    run.begin_with(first);
+    EXPECT_EQ(run.go_on(60, always(1)), 1);
+    EXPECT_THAT(run.shares(), Each(1));
+    EXPECT_EQ(run.go_on(5000, always(1)), 0);
   }
 }
 

@@ -23,6 +23,8 @@ constexpr std::uint32_t period_goes_on = 1U << 31;
 /// Beside the build, a move takes a save and a load.
 constexpr Duration save_and_load_time = 500ms;
 constexpr double save_and_load_s_per_byte = 1e-8;
+/// So that a slow machine shows within a minute.
+constexpr Duration longest_period = 8s;
 /// A comparison costs about as much as an interval.
 constexpr Step least_intervals_per_period = 250;
 
@@ -128,7 +130,7 @@ void BalancedEngine::agree_on_shares() {
   judge_.reset();
   // A run that promises to write no checkpoint has none to move at.
   if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
-    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.patience);
+    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.patience, moves() > 0);
 }
 
 // A machine that took another's place may have less memory.
@@ -211,7 +213,8 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   const TimePoint now = Clock::now();
   if (!period_) period_ = {now, interval.first - 1, computed()};
   const bool is_short = interval.last - period_->step < least_intervals_per_period * model().interval_steps;
-  if (is_short || now - period_->time < move_time_ / 2) ballot.any |= period_goes_on;
+  if (is_short || now - period_->time < std::min(move_time_ / 2, longest_period))
+    ballot.any |= period_goes_on;
   const Ballot tally = engine_->advance(interval, ballot, record);
   if ((tally.any & period_goes_on) == 0) compare_times(interval.last);
   return tally;

@@ -72,6 +72,13 @@ Calibration::Calibration(Workers& workers, std::size_t bytes_per_worker)
 }
 
 double Calibration::time_delivery(Duration span) {
+  constexpr int rounds = 4;
+  double least = time_round(span / rounds);
+  for (int round = 1; round < rounds; ++round) least = std::min(least, time_round(span / rounds));
+  return least;
+}
+
+double Calibration::time_round(Duration span) {
   std::vector<double> deliveries_per_ns(workers_.size());
   const TimePoint began = Clock::now();
   workers_.run([&](Worker worker) {

@@ -27,7 +27,8 @@ class Calibration {
   /// Fills each worker's memory.
   Calibration(Workers& workers, std::size_t bytes_per_worker);
 
-  /// Keeps all workers busy for `span`. Returns a worker's mean time for one delivery, in ns.
+  /// Keeps all workers busy for `span`. Returns a worker's mean time for one delivery, in ns, in the
+  /// best of a few rounds: a machine that is slow in only some of them is not slow.
   double time_delivery(Duration span);
 
  private:
@@ -35,6 +36,8 @@ class Calibration {
     LargeArray<std::uint64_t> synapses;
     LargeArray<std::uint64_t> sums;
   };
+
+  double time_round(Duration span);
 
   Workers& workers_;
   std::vector<Memory> memories_;

@@ -24,6 +24,12 @@ constexpr double patience_growth = 4;
 /// Shares that have lasted for more periods were no misjudgement.
 constexpr unsigned periods_on_trial = 20;
 
+/// A difference that has lasted so long, and cost this part of the time, is taken to stay ...
+constexpr double lasting_s = 30;
+constexpr double lasting_loss = 0.15;
+/// ... unless the last move is more recent than so many times its cost. That bounds what wrong guesses take.
+constexpr double rest_between_moves = 10;
+
 /// A machine's ranks differ by chance only, so each gets their mean cost and their least memory.
 std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<const Capacity> ranks) {
   std::vector<Capacity> evened(ranks.size());
@@ -37,6 +43,16 @@ std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<cons
     for (const Rank rank : here) evened[rank] = common;
   }
   return evened;
+}
+
+/// Machines that are about as fast as the middle one keep equal shares beside a slow one.
+void level_the_usual(std::span<Capacity> ranks) {
+  std::vector<Capacity> sorted(ranks.begin(), ranks.end());
+  std::ranges::sort(sorted, {}, &Capacity::cost);
+  const double usual = sorted[(sorted.size() - 1) / 2].cost;
+  for (Capacity& rank : ranks) {
+    if (std::abs(rank.cost - usual) <= noise * usual) rank.cost = usual;
+  }
 }
 
 /// The most that each rank computes within `time`.
@@ -93,6 +109,7 @@ Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::s
   std::vector<Capacity> evened = evened_by_machine(machines, ranks);
   Shares equal = equal_shares(machines.processes());
   if (least_time(evened) >= (1 - noise) * slowest_time(equal, evened)) return equal;
+  level_the_usual(evened);
   for (const Machine hub : hubs) {
     for (const Rank rank : machines.ranks_on(hub)) evened[rank].cost *= weight_of_hub;
   }
@@ -114,27 +131,32 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
   const double gain_s = (1 - noise) * (time_s - std::max(0.0, return_gain_s)) - slowest_time(fitted, latest);
   lost_without_return_s_ = std::max(0.0, lost_without_return_s_ + return_gain_s);
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
+  age_s_ += time_s;
+  lasted_s_ = lost_s_ > 0 ? lasted_s_ + time_s : 0;
   if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
     sums_[rank] = {sums_[rank].cost + latest[rank].cost, latest[rank].largest_share};
   }
 
-  const auto is_due = [&](const Shares& shares, double lost_so_far_s, double gain_per_period_s) {
+  const auto is_due = [&](const Shares& shares, double lost_so_far_s, double gain_per_period_s, bool lasts) {
     double move_s = 0;
     for (Rank rank = 0; rank < ranks.size(); ++rank)
       move_s = std::max(move_s, ranks[rank].move_s * work_of(shares[rank]) / work_of(present_[rank]));
-    return lost_so_far_s >= move_s && gain_per_period_s * periods_left >= move_s;
+    const bool is_rested = !has_moved_ || age_s_ >= rest_between_moves * move_s;
+    return (lost_so_far_s >= move_s || (lasts && is_rested)) && gain_per_period_s * periods_left >= move_s;
   };
   if (lost_s_ > 0) {
     Shares better = balance(machines_, sums_, hubs_);
-    if (is_due(better, lost_s_, gain_s))
+    if (is_due(better, lost_s_, gain_s, lasted_s_ >= lasting_s && lost_s_ >= lasting_loss * lasted_s_))
       return Move{std::move(better), periods_ > periods_on_trial ? 1 : patience_};
   }
-  if (!is_due(returned, lost_without_return_s_ / patience_, return_gain_s)) return {};
+  if (!is_due(returned, lost_without_return_s_ / patience_, return_gain_s, false)) return {};
   return Move{returned, patience_ * patience_growth};
 }
 
 Shares MoveJudge::with_returns(const Shares& fitted) const {
+  // Equal shares are fitted to no noise, so they need no margin either.
+  if (hubs_.empty() && fitted == equal_shares(machines_.processes())) return fitted;
   Shares shares = present_;
   double given = 0;
   double others = 0;

@@ -35,11 +35,13 @@ Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::s
 ///
 /// Speeds drift, so shares are judged only on a period that came after those they were fitted to. A move is
 /// due once staying has cost as much as moving would, if the rest of the run repays it too. A passing
-/// slowness therefore moves nothing, and a lasting one costs about twice the least that it could.
+/// slowness therefore moves nothing, and a lasting one costs about twice the least that it could. Where moves
+/// are dear, a clear difference moves after half a minute, but such moves take a tenth of the time at most.
 ///
-/// A *return* gives a machine that has recovered up to an equal share. Among many machines it gains less than
-/// their noise, so its gain is counted apart. A small share tells little of a machine's speed, so a return
-/// is a trial, and the next one must wait until staying has cost `patience` moves.
+/// A *return* gives a machine that has recovered up to an equal share, or equal machines equal ones. Among
+/// many machines it gains less than their noise, so its gain is counted apart. A small share tells little of
+/// a machine's speed, so a return is a trial, and the next one must wait until staying has cost `patience`
+/// moves.
 class MoveJudge {
  public:
   /// One rank's part in a period.
@@ -54,8 +56,13 @@ class MoveJudge {
     double patience = 1;  ///< For the judge of these shares.
   };
 
-  MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {}, double patience = 1)
-      : machines_(machines), present_(std::move(present)), hubs_(std::move(hubs)), patience_(patience) {}
+  MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {}, double patience = 1,
+            bool has_moved = false)
+      : machines_(machines),
+        present_(std::move(present)),
+        hubs_(std::move(hubs)),
+        patience_(patience),
+        has_moved_(has_moved) {}
 
   /// `periods_left` is the rest of the run, as a multiple of this period.
   std::optional<Move> note(std::span<const Period> ranks, double periods_left);
@@ -68,7 +75,10 @@ class MoveJudge {
   Shares present_;
   std::vector<Machine> hubs_;
   double patience_;
+  bool has_moved_;
   unsigned periods_ = 0;
+  double age_s_ = 0;
+  double lasted_s_ = 0;         // since `lost_s_` was last 0
   std::vector<Capacity> sums_;  // over the periods since `lost_s_` was last 0
   double lost_s_ = 0;           // beyond what a return would have gained
   double lost_without_return_s_ = 0;
