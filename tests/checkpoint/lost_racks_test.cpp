@@ -24,11 +24,13 @@ class SavedSteps : public StoredRuns {
     }
   }
 
-  /// Each half of the list in a row.
+  /// Each half of the list in a row. For scattered slices, both halves, and any two neighbours fewer.
   std::vector<std::vector<Path>> racks(Machine machines) const {
     std::vector<std::vector<Path>> all(machines);
     for (Machine first = 0; first < machines; ++first) {
-      for (Machine nth = 0; nth < machines / 2; ++nth) all[first].push_back(folder((first + nth) % machines));
+      const bool is_half = first == 0 || first == machines - machines / 2;
+      const Machine lost = machines / 2 - (model.has_slices && machines >= 8 && !is_half ? 2 : 0);
+      for (Machine nth = 0; nth < lost; ++nth) all[first].push_back(folder((first + nth) % machines));
     }
     return all;
   }
@@ -140,6 +142,14 @@ TEST_P(StepsOfEightMachines, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvict
   store(8, 8);
   back_up();
   for (const Step step : {80, 100}) expect_to_outlast_racks_without({0, 1, 2}, 8, step);
+}
+
+TEST_P(StepsOfEightMachines, OutlastEachRackBeforeAndAfterAnEviction) {
+  store(8, 8);
+  finish(8, 8, 400);
+  expect_to_outlast(racks(8), 8, 400);
+  back_up();
+  expect_to_outlast_racks_without({3}, 8, 400);
 }
 
 using StepsWithoutSlices = SavedSteps;

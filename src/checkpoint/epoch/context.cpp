@@ -81,16 +81,11 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
                   machines.ranks_on(machine).front(), apart, machines.name(machine)));
 }
 
-/// Where the first site's slices have their copy.
-Machine usual_second_keeper(const Context& context) {
-  return context.sites.of(context.ring.sliced().front().holders_for(0).front());
-}
-
 /// For the record beside the first site and `second`: the usual site if that will do, or else any.
 std::optional<Machine> third_keeper_beside(const Context& context, Machine second) {
   const Ring& ring = context.ring;
   const auto fits = [&](Machine site) { return ring.are_enough(std::array{Machine{0}, second, site}); };
-  if (const Machine opposite = usual_second_keeper(context); fits(opposite)) return opposite;
+  if (const Machine opposite = ring.opposite_of_first(); fits(opposite)) return opposite;
   const Machine beyond = context.sites.of(ring.whole().holders_for(0).back());
   for (Machine distance = 0; distance < context.sites.count(); ++distance) {
     const Machine site = (beyond + distance) % context.sites.count();
@@ -105,7 +100,7 @@ Machine next_keeper(const Context& context, const std::vector<Sighting>& sightin
   const Ring& ring = context.ring;
   const bool is_second = context.keepers.size() == 1;
   // After an eviction, it may take three.
-  const bool two_can_be_apart = ring.are_apart(Holders{0, usual_second_keeper(context)});
+  const bool two_can_be_apart = ring.are_apart(Holders{0, ring.opposite_of_first()});
   const auto fits = [&](Machine site) {
     if (context.is_keeper(site)) return false;
     return is_second
@@ -113,7 +108,7 @@ Machine next_keeper(const Context& context, const std::vector<Sighting>& sightin
                : ring.are_enough(std::array{Machine{0}, context.keepers[1], site});
   };
   std::pair<Step, Machine> best = {
-      0, is_second ? usual_second_keeper(context) : third_keeper_beside(context, context.keepers[1]).value()};
+      0, is_second ? ring.opposite_of_first() : third_keeper_beside(context, context.keepers[1]).value()};
   for (const Sighting& each : sightings) {
     const Machine site = context.sites.of(context.communicator.machines().ranks_on(each.by).front());
     if (each.held > 0 && fits(site)) best = std::max(best, {each.held, site});

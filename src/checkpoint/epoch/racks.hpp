@@ -1,4 +1,4 @@
-// Which machines can fail together: any half of the list in a row, which wraps around.
+// Which machines can fail together: neighbours in the list, which wraps around, and either of its halves.
 #pragma once
 
 #include "spikemux/machines.hpp"
@@ -8,11 +8,13 @@ namespace spikemux::checkpoint {
 class Racks {
  public:
   /// A host may have several places in the list, as a shared folder has. It is lost only with all of them.
-  Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank);
+  /// The neighbours are half of the list less `scatter`.
+  Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank,
+        Machine scatter = 0);
 
   /// Whether each rack leaves one of these hosts.
   bool leave_one_of(std::span<const Machine> hosts) const;
-  /// The places that are left when a rack is lost.
+  /// The places that are left when half of the list is lost.
   Machine places_left() const { return length_ - length_ / 2; }
   /// In the direction of the list.
   Machine distance(Machine from, Machine to) const { return to >= from ? to - from : to + length_ - from; }
@@ -24,8 +26,11 @@ class Racks {
     Machine count = 0;
   };
 
+  enum class Half { neither, first, second };
+
   Machine length_;
   std::vector<Starts> by_host_;
+  std::vector<Half> halves_;  // by host
 };
 
 }  // namespace spikemux::checkpoint

@@ -1,8 +1,9 @@
 // Where the copies of a file go, and whether the places of a file are far enough apart.
 //
 // Machines that fail together, such as those of a rack, are mostly close in the list. So no half of the
-// user's list may hold all files of a part. Within that rule, the disks get even loads.
-// journal/where-copies-lie.md has the reasons.
+// user's list may hold all files of a part. Within that rule, the disks get even loads. Slices are
+// scattered a little, so that several disks share the sending after a loss. journal/where-copies-lie.md and
+// journal/shards.md have the reasons.
 #pragma once
 
 #include "checkpoint/epoch/even_loads.hpp"
@@ -57,23 +58,32 @@ class Ring {
   /// lost. It keeps them after an eviction.
   const CopyLayout& whole() const { return layouts_.front(); }
   /// For slices, and for checkpoints that build on them. A file has a second copy only if no single one
-  /// outlasts each rack. After an eviction there are several layouts, which share out that load in turn.
+  /// outlasts each rack. There may be several layouts, which take turns along the slices.
   std::span<const CopyLayout> sliced() const { return std::span(layouts_).subspan(1); }
+  /// Whether a machine's slices have their copies on several others.
+  bool scatters() const { return scatters_; }
+  /// Where the first site's copy would lie if nothing were scattered.
+  Machine opposite_of_first() const { return opposite_of_first_; }
   const CopyLayout& layout_for(const Link& link) const;
   /// For a checkpoint that builds on that chain, and for the link of its step.
   const CopyLayout& layout_for(const Chain& chain) const;
-  /// The processes of which `rank` stores a copy in any layout.
-  std::vector<Rank> ever_copied_to(Rank rank) const;
 
   /// Whether one of these sites is left when a host or a rack is lost.
   bool are_apart(std::span<const Machine> sites) const;
-  /// Whether they are also as many as a whole checkpoint has.
+  /// The same for slices, whose racks are the two halves of the list, and somewhat fewer neighbours.
+  bool are_slices_apart(std::span<const Machine> sites) const;
+  /// Whether they are apart, and as many as a whole checkpoint has.
   bool are_enough(std::span<const Machine> sites) const;
 
  private:
+  bool outlast(const Racks& racks, std::span<const Machine> sites) const;
+
   Machines sites_;
   Machines hosts_;
   Racks racks_;
+  Racks slice_racks_;
+  bool scatters_ = false;
+  Machine opposite_of_first_ = 0;
   std::vector<CopyLayout> layouts_;
 };
 

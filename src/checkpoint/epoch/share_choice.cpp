@@ -86,11 +86,24 @@ std::vector<Share> ShareChoice::evened(std::vector<Share> shares, std::size_t ro
   return shares;
 }
 
-std::vector<Share> ShareChoice::in_turns(std::size_t turns) const {
-  std::vector<Share> shares(turns * count());
-  for (Machine nth = 0; nth < shares.size(); ++nth)
-    shares[nth] = nth < count() ? first_choice(seats_[nth].usual, 2) : shares[nth - count()];
-  return evened(std::move(shares), 2 * turns, turns > 1);
+Machine ShareChoice::swapped(Machine machine, std::size_t turn) const {
+  const auto pattern = static_cast<Machine>(turn % turns_to_scatter(count()));
+  const Machine distance = 1 + pattern / 2;
+  const Machine first = machine < count() / 2 ? 0 : count() / 2;
+  const Machine end = machine < count() / 2 ? count() / 2 : count();
+  const bool goes_up = (machine - first) / distance % 2 == pattern % 2;
+  if (goes_up) return machine + distance < end ? machine + distance : machine;
+  return machine >= first + distance ? machine - distance : machine;
+}
+
+std::vector<Share> ShareChoice::in_turns(Turns turns) const {
+  std::vector<Share> shares(turns.count * count());
+  for (Machine nth = 0; nth < shares.size(); ++nth) {
+    Share wish = seats_[nth % count()].usual;
+    if (turns.scatter) wish[1] = swapped(wish[1], nth / count());
+    shares[nth] = nth < count() || turns.scatter ? first_choice(wish, 2) : shares[nth - count()];
+  }
+  return evened(std::move(shares), 2 * turns.count, turns.may_add_files);
 }
 
 std::vector<Share> ShareChoice::with_three_files() const {

@@ -23,9 +23,20 @@ class ShareChoice {
   ShareChoice(std::vector<Seat> seats, const Racks& racks, const Racks& today)
       : seats_(std::move(seats)), racks_(racks), today_(today) {}
 
-  /// By turn, and then by machine. Each has two files, or three if two cannot be safe. Several turns together
-  /// load the machines evenly, for which further shares may get a third file.
-  std::vector<Share> in_turns(std::size_t turns) const;
+  struct Turns {
+    std::size_t count = 1;
+    bool scatter = false;        ///< Each turn wishes for another machine near the opposite one.
+    bool may_add_files = false;  ///< Further shares get a third file where that evens out the load.
+  };
+
+  /// How far scattered copies lie from the opposite place at most. See journal/shards.md.
+  static constexpr Machine scatter = 2;
+  /// So many turns reach all of those places in a list of so many machines.
+  static std::size_t turns_to_scatter(Machine machines) { return machines / 2 < 3 * scatter ? 3 : 4; }
+
+  /// By turn, and then by machine. Each has two files, or three if two cannot be safe. The turns together
+  /// load the machines evenly.
+  std::vector<Share> in_turns(Turns turns) const;
   /// By machine. It needs three sites.
   std::vector<Share> with_three_files() const;
 
@@ -36,6 +47,8 @@ class ShareChoice {
   /// Also on as many hosts, and apart in today's list. Nothing promises that, so it gives way to room.
   bool is_best(std::span<const Machine> share) const;
 
+  /// In each turn, the machines of one half swap places in pairs. So each still gets one machine's copies.
+  Machine swapped(Machine machine, std::size_t turn) const;
   /// A safe one that is close to the `wish`, whatever the loads.
   Share first_choice(const Share& wish, std::size_t files) const;
   std::vector<Share> evened(std::vector<Share> shares, std::size_t room, bool may_add_files) const;

@@ -62,6 +62,10 @@ struct MissingFile {
 bool choose_holders_apart(const Context& context, std::span<MissingFile> files,
                           std::vector<std::uint64_t> room) {
   bool has_chosen = false;
+  // Disks that could take all count as equally roomy, so that they share the receiving.
+  std::uint64_t all_bytes = 0;
+  for (const MissingFile& file : files) all_bytes += file.bytes;
+  for (std::uint64_t& each : room) each = std::min(each, 2 * all_bytes);
   for (MissingFile& file : files) {
     if (!file.to.empty()) continue;
     const std::vector<Machine> apart = substitutes_for(context.ring, file.held, room, 0);
@@ -119,7 +123,7 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
 bool lands_close(const Context& context, const MissingFile& file, std::span<const std::uint64_t> room) {
   SiteSet sites = file.held;
   for (const Rank to : file.to) sites.add(context.sites.of(to));
-  return !context.ring.are_apart(sites.all()) &&
+  return !context.ring.are_slices_apart(sites.all()) &&
          substitutes_for(context.ring, file.held, room, 0).size() == 1;
 }
 
@@ -151,9 +155,11 @@ CopyPlan plan_copies(const Context& context, const Chain& chain, std::span<const
   bytes = all_reduce(context.communicator, checkpoint_channel, bytes, Reduction::max);
   for (std::size_t nth = 0; nth < files.size(); ++nth) files[nth].bytes = bytes[sites + nth];
   const std::span<std::uint64_t> room = std::span(bytes).first(sites);
-  // With another number of sites, spread_chain() pairs the files anew, and these places are only a stopover.
+  // With another number of sites and no choice of partners, spread_chain() pairs the files anew, and these
+  // places are only a stopover.
   const bool has_same_sites = bytes.back() == sites;
-  const bool has_chosen = has_same_sites && choose_holders_apart(context, files, {room.begin(), room.end()});
+  const bool has_chosen = (has_same_sites || context.ring.scatters()) &&
+                          choose_holders_apart(context, files, {room.begin(), room.end()});
   const bool needs_scratch = place_files(context, files, room) || has_chosen;
   for (const MissingFile& file : files) {
     bool is_here = file.held.contains(context.site());
@@ -192,7 +198,7 @@ class Mending {
                      scheduler.spawn([&] { attempt([&] { check_files(); }); })};
     attempt([&] { replay(std::bind_front(&Mending::await_link, this)); });
     has_replayed_ = true;
-    end_of_replay_->notify();
+    replay_news_->notify();
     tasks = {};
     rethrow_error();
     return std::move(mended_links_);
@@ -226,6 +232,7 @@ class Mending {
       ++mended_;
       news_->notify();
     }
+    if (full_.empty()) copy_all_at_once();
     for (std::size_t nth = 0; nth < links_.size(); ++nth) copy_where_room_is(nth, Way::elsewhere);
   }
 
@@ -273,21 +280,42 @@ class Mending {
       } else {
         found = offer_parts(context_, link, parts, transfers);
       }
-      const auto is_done = [&](const auto& missing) {
-        const auto is_its = [&](const Transfer& each) { return each.part == missing.part; };
-        const auto is_refused = [&](const Transfer& each) {
-          return is_its(each) && is_on_any(context_, each.to, found);
-        };
-        return std::ranges::any_of(transfers, is_its) && std::ranges::none_of(transfers, is_refused);
-      };
-      std::erase_if(parts.lone, is_done);
-      std::erase_if(plan_.transfers[nth], is_done);
-      // Of a part's two transfers, one may have arrived.
-      for (LonePart& lone : parts.lone) lone.supplier = parts.places[lone.part].supplier;
+      note_copies(nth, transfers, found);
       if (found.empty()) return;
-      full_.insert(full_.end(), found.begin(), found.end());
-      make_plan();
+      plan_without(found);
     }
+  }
+
+  /// Each link's lone files lie on other disks. What meets an obstacle is left to copy_where_room_is().
+  void copy_all_at_once() {
+    std::vector<LinkTransfers> all;
+    for (std::size_t nth = 0; nth < links_.size(); ++nth)
+      all.push_back({chain_.links[nth], &mended_links_[nth], plan_.transfers[nth]});
+    if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
+    plan_.waits_for_replay ? await_replay() : await_first_link();
+    const std::vector<Machine> found = offer_parts(context_, all);
+    for (std::size_t nth = 0; nth < links_.size(); ++nth) note_copies(nth, all[nth].transfers, found);
+    if (!found.empty()) plan_without(found);
+  }
+
+  void note_copies(std::size_t nth, std::span<const Transfer> transfers, std::span<const Machine> refusing) {
+    PartSurvey& parts = mended_links_[nth];
+    const auto is_done = [&](const auto& missing) {
+      const auto is_its = [&](const Transfer& each) { return each.part == missing.part; };
+      const auto is_refused = [&](const Transfer& each) {
+        return is_its(each) && is_on_any(context_, each.to, refusing);
+      };
+      return std::ranges::any_of(transfers, is_its) && std::ranges::none_of(transfers, is_refused);
+    };
+    std::erase_if(parts.lone, is_done);
+    std::erase_if(plan_.transfers[nth], is_done);
+    // Of a part's two transfers, one may have arrived.
+    for (LonePart& lone : parts.lone) lone.supplier = parts.places[lone.part].supplier;
+  }
+
+  void plan_without(std::span<const Machine> sites) {
+    full_.insert(full_.end(), sites.begin(), sites.end());
+    make_plan();
   }
 
   bool has_parts_away(std::size_t nth, const PartSurvey& parts) const {
@@ -297,7 +325,13 @@ class Mending {
   }
 
   void await_replay() {
-    while (!has_replayed_) end_of_replay_->wait(std::chrono::hours(1));
+    while (!has_replayed_) replay_news_->wait(std::chrono::hours(1));
+    rethrow_error();
+  }
+
+  /// Until then the replay fetches the shards that have moved, from the same disks.
+  void await_first_link() {
+    while (!has_replayed_ && !has_opened_link_) replay_news_->wait(std::chrono::hours(1));
     rethrow_error();
   }
 
@@ -311,6 +345,7 @@ class Mending {
   }
 
   PartSurvey await_link(std::size_t nth) {
+    if (!has_opened_link_.exchange(true)) replay_news_->notify();
     PartSurvey parts = links_[nth];
     // A peer that goes on into a call of the application's could shut out the task that sends the file.
     if (!parts.can_come_home || context_.communicator.impl().member.can_be_shut_out()) return parts;
@@ -336,7 +371,8 @@ class Mending {
   std::deque<bool> has_come_home_;        // by link, for the first `mended_`
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
-  std::unique_ptr<Signal> end_of_replay_ = context_.communicator.scheduler().make_signal();
+  std::unique_ptr<Signal> replay_news_ = context_.communicator.scheduler().make_signal();
+  std::atomic<bool> has_opened_link_ = false;
   std::atomic<bool> has_replayed_ = false;
   std::mutex mutex_;
   std::exception_ptr first_error_;

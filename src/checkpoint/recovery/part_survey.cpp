@@ -133,8 +133,8 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
-    survey.is_twice_and_apart =
-        survey.is_twice_and_apart && holding.own_files > 1 && context.ring.are_apart(holding.sites.all());
+    survey.is_twice_and_apart = survey.is_twice_and_apart && holding.own_files > 1 &&
+                                context.ring.are_slices_apart(holding.sites.all());
     survey.has_all_copies = survey.has_all_copies && survey.is_twice_and_apart &&
                             (holding.links > 0 || context.ring.are_enough(holding.sites.all()));
     const Rank supplier = holding.supplier == 0 ? part : holding.supplier - 1;

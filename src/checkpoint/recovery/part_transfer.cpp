@@ -1,7 +1,7 @@
 #include "checkpoint/recovery/part_transfer.hpp"
 
 #include <deque>
-#include <map>
+#include <set>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/streaming.hpp"
@@ -42,19 +42,33 @@ std::string name_for(Rank part, Rank holder) { return PartName{part, part != hol
 /// Takes each step in which a receiver changes its disk.
 using Storing = std::function<void(const std::function<void()>& step)>;
 
-void transfer_round(const Context& context, const Path& folder, const PartSurvey& parts,
-                    std::span<const Transfer> round, const Storing& storing) {
+struct Shipment {
+  Transfer transfer;
+  Path folder;  ///< Where it arrives.
+  const PartSurvey* parts = nullptr;
+};
+
+void add_shipments(std::vector<Shipment>& shipments, const Path& folder, const PartSurvey& parts,
+                   std::span<const Transfer> transfers) {
+  for (const Transfer& each : transfers) shipments.push_back({each, folder, &parts});
+}
+
+void transfer_round(const Context& context, std::span<const Shipment> round, const Storing& storing) {
   std::optional<SuppliedFile> sent;
   std::optional<Outflow> outflow;
   std::deque<NewFile> copies;
   std::vector<Inflow> inflows;
-  for (const auto [part, from, to] : round) {
+  std::set<Path> folders;
+  for (const Shipment& shipment : round) {
+    const auto [part, from, to] = shipment.transfer;
+    const Path& folder = shipment.folder;
     if (from == context.rank()) {
-      outflow = sent.emplace(context.disk, parts, part).outflow_to(to);
+      outflow = sent.emplace(context.disk, *shipment.parts, part).outflow_to(to);
     } else if (to == context.rank()) {
       Inflow inflow;
       storing([&, part = part, from = from] {
         context.disk.make_folder(folder);
+        folders.insert(folder);
         const Path file = folder / name_for(part, context.rank());
         const std::string tag = writer_tag(context.epoch);
         context.disk.is_folder(
@@ -75,21 +89,32 @@ void transfer_round(const Context& context, const Path& folder, const PartSurvey
       PartReader(context.disk, copy.unfinished_path()).verify();
       copy.replace();
     }
-    for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
-      context.disk.sync_folder(each);
+    for (const Path& folder : folders) {
+      for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+        context.disk.sync_folder(each);
+    }
   });
 }
 
-void send_parts(const Context& context, const Path& folder, const PartSurvey& parts,
-                std::span<const Transfer> transfers, const Storing& storing) {
-  std::vector<std::vector<Transfer>> rounds;  // In each, a process sends at most one file.
-  std::map<Rank, std::size_t> sent;
-  for (const Transfer& each : transfers) {
-    const std::size_t round = sent[each.from]++;
-    if (round == rounds.size()) rounds.emplace_back();
-    rounds[round].push_back(each);
+/// In each round, a process sends at most one file. It gets several only if their senders have no other,
+/// since those share its link.
+void send_parts(const Context& context, std::vector<Shipment> shipments, const Storing& storing) {
+  while (!shipments.empty()) {
+    std::vector<Shipment> round;
+    std::set<Rank> senders;
+    std::set<Rank> receivers;
+    for (const bool may_share : {false, true}) {
+      std::erase_if(shipments, [&](const Shipment& each) {
+        const auto [part, from, to] = each.transfer;
+        if (senders.contains(from) || (!may_share && receivers.contains(to))) return false;
+        senders.insert(from);
+        receivers.insert(to);
+        round.push_back(each);
+        return true;
+      });
+    }
+    transfer_round(context, round, storing);
   }
-  for (const std::vector<Transfer>& round : rounds) transfer_round(context, folder, parts, round, storing);
 }
 
 void note_transfers(const Context& context, const Path& folder, PartSurvey& parts,
@@ -116,21 +141,32 @@ void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
   };
   if (std::ranges::any_of(transfers, is_barred))
     folder = copies_in(context.folder, link.kind()) / link.id.name();
-  send_parts(context, folder, parts, transfers, [](const auto& step) { step(); });
+  std::vector<Shipment> shipments;
+  add_shipments(shipments, folder, parts, transfers);
+  send_parts(context, std::move(shipments), [](const auto& step) { step(); });
   note_transfers(context, folder, parts, transfers);
 }
 
 std::vector<Machine> offer_parts(const Context& context, const Link& link, PartSurvey& parts,
                                  std::vector<Transfer> transfers) {
-  if (transfers.empty()) return {};
-  const Path folder = context.folder_of(link.id, link.kind());
+  return offer_parts(context, {{link, &parts, std::move(transfers)}});
+}
+
+std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links) {
+  const auto folder_of = [&](const Link& link) { return context.folder_of(link.id, link.kind()); };
+  std::vector<Shipment> shipments;
+  for (const auto& [link, parts, transfers] : links)
+    add_shipments(shipments, folder_of(link), *parts, transfers);
+  if (shipments.empty()) return {};
   Obstacles obstacles;
-  send_parts(context, folder, parts, transfers, [&](const auto& step) { obstacles.attempt(step); });
+  send_parts(context, std::move(shipments), [&](const auto& step) { obstacles.attempt(step); });
   std::vector<Machine> barred = obstacles.sites(context);
-  std::erase_if(transfers, [&](const Transfer& each) {
-    return std::ranges::count(barred, context.sites.of(each.to)) > 0;
-  });
-  note_transfers(context, folder, parts, transfers);
+  for (auto& [link, parts, transfers] : links) {
+    std::erase_if(transfers, [&](const Transfer& each) {
+      return std::ranges::count(barred, context.sites.of(each.to)) > 0;
+    });
+    note_transfers(context, folder_of(link), *parts, transfers);
+  }
   return barred;
 }
 

@@ -26,4 +26,13 @@ void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
 std::vector<Machine> offer_parts(const Context& context, const Link& link, PartSurvey& parts,
                                  std::vector<Transfer> transfers);
 
+struct LinkTransfers {
+  Link link;
+  PartSurvey* parts = nullptr;
+  std::vector<Transfer> transfers;
+};
+
+/// Likewise for several links at once, so that all disks that have something to send do so side by side.
+std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links);
+
 }  // namespace spikemux::checkpoint
