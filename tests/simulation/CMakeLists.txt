@@ -36,9 +36,12 @@ add_test(NAME simulation.OutlivesABadSectorInASentPart COMMAND fault_simulation 
 add_test(NAME simulation.HistoriesLoseNoReportedStep COMMAND fault_simulation --first 2000000000 --count ${seeds})
 math(EXPR plots "${seeds} / 3")
 add_test(NAME simulation.RewritingsLoseNoReportedStep COMMAND fault_simulation --first 3000000000 --count ${plots})
+math(EXPR adoptions "${seeds} / 10")
+add_test(NAME simulation.KeepsThemWhileShardsMove COMMAND fault_simulation --first 1500000000 --count ${adoptions})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
                      simulation.HistoriesLoseNoReportedStep simulation.RewritingsLoseNoReportedStep
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
+                     simulation.KeepsThemWhileShardsMove
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

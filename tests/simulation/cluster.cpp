@@ -24,6 +24,27 @@ Machines draw_machines(Chance& chance) {
   return {std::move(names), std::move(machine_of_rank)};
 }
 
+/// So many scatter their slices.
+Machines draw_many_machines(Chance& chance) {
+  std::vector<std::string> names(chance.pick({8, 8, 9, 10, 12}));
+  for (Machine machine = 0; machine < names.size(); ++machine) names[machine] = fmt::format("m{}", machine);
+  const auto processes = static_cast<Rank>(names.size() * (chance.one_in(4) ? 2 : 1));
+  return Machines::in_blocks(std::move(names), processes);
+}
+
+/// Each neuron goes to the rank that draws the highest number for it, so only those of lost ranks move.
+Placement steady_placement(SourceId neurons, const Machines& machines) {
+  return Placement::custom(neurons, machines.processes(), [&](SourceId id) {
+    std::pair<Digest, Rank> best;
+    for (Rank rank = 0; rank < machines.processes(); ++rank) {
+      const Machine machine = machines.of(rank);
+      const Rank place = rank - machines.ranks_on(machine).front();
+      best = std::max(best, {mix(checksum(text_bytes(machines.name(machine)), place) + id), rank});
+    }
+    return best.second;
+  });
+}
+
 /// For a third of the models. They take nothing from a run's chance, so a seed keeps its faults.
 std::vector<Machine> draw_hubs(std::uint64_t seed, Machine machines) {
   if (mix(seed) % 3 != 0) return {};
@@ -53,7 +74,7 @@ Cluster::Cluster(Timeline& timeline, Network& network, Checker& checker, const M
               chance_.spread(20us, 10ms),
               std::bind_front(&Cluster::on_stage, this),
               std::bind_front(&Cluster::on_exit, this)},
-      has_shared_disk_(chance_.one_in(3)),
+      has_shared_disk_(chance_.one_in(model.has_shards ? 10 : 3)),
       last_step_(chance_.one_in(4) ? chance_.between(1, model.last_step) : model.last_step) {
   around_.witnesses.mishaps = std::array{0, 10, 50}[mix(model.seed + 4) % 3];
   start_job(0s);
@@ -62,7 +83,9 @@ Cluster::Cluster(Timeline& timeline, Network& network, Checker& checker, const M
 Plan Cluster::draw_plan(Machines machines) {
   using When = CheckpointPolicy::When;
   const ExchangeOptions exchange{
-      .placement = draw_placement(chance_, around_.model.neurons, machines.processes()),
+      .placement = around_.model.has_shards
+                       ? steady_placement(around_.model.neurons, machines)
+                       : draw_placement(chance_, around_.model.neurons, machines.processes()),
       .threads = chance_.between(1, 3),
       .compression = chance_.pick({Compression::automatic, Compression::on, Compression::off}),
       .fewest_early_deliveries = 0,
@@ -122,7 +145,7 @@ void Cluster::adopt(Plan new_plan) {
 
 void Cluster::start_job(Duration delay) {
   if (plans_.empty() || (chance_.one_in(2) && (has_recovered_ || has_shared_disk_))) {
-    adopt(draw_plan(draw_machines(chance_)));
+    adopt(draw_plan(around_.model.has_shards ? draw_many_machines(chance_) : draw_machines(chance_)));
   }
   for (Place& where : places_) {
     where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
@@ -145,7 +168,15 @@ void Cluster::evict(Machine machine) {
   places_.erase(places_.begin() + machine);
   for (Place& where : places_) where.launchers.erase(where.launchers.begin() + machine);
   const auto processes = static_cast<Rank>(machines().processes() - machines().ranks_on(machine).size());
-  adopt(draw_plan(Machines::in_blocks(std::move(names), processes)));
+  Plan plan = draw_plan(Machines::in_blocks(std::move(names), processes));
+  if (around_.model.has_shards) {
+    plan.left_out = plans_.back().left_out;
+    Machine position = machine;
+    for (const LeftOutMachine& each : plan.left_out) position += each.position <= position ? 1 : 0;
+    plan.left_out.push_back({position, machines().name(machine)});
+    std::ranges::sort(plan.left_out, {}, &LeftOutMachine::position);
+  }
+  adopt(std::move(plan));
   if (!has_shared_disk_) has_lost_files_ = may_have_lost_state_ = true;
   start_ranks(0s);
 }

@@ -26,7 +26,8 @@ class Cluster {
   bool is_complete() const { return processes().size() == machines().processes(); }
   bool is_present(const Process& process) const;
   bool has_replaced_processes() const;
-  bool may_lose_a_rack() const { return around_.model.has_racks; }
+  bool may_lose_a_rack() const { return around_.model.has_racks && plans_.back().left_out.empty(); }
+  bool has_shards() const { return around_.model.has_shards; }
   unsigned jobs_started() const { return jobs_started_; }
   /// Whether some process of the present job has returned from run().
   bool has_result() const;

@@ -53,6 +53,8 @@ Faults::Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& 
                                   &Faults::outage,
                                   &Faults::outage}));
   }
+  if (cluster.has_shards())
+    menu_.insert(menu_.end(), {&Faults::evict, &Faults::evict, &Faults::request_move});
   if (chance_.one_in(3)) climate_.duplicated = chance_.pick({5, 50});
   network_.set_weather(climate_);
   arm();
@@ -85,6 +87,9 @@ void Faults::on_stage(Process& process, Stage stage) {
     return account_for((chance_.one_in(2) ? crash(process) : end_job(process)).value());
   // A replay follows a fault closely, so few triggers would be armed for it in time.
   if (stage == Stage::replay && countdown_ > 0 && chance_.one_in(20)) return strike(process);
+  if (cluster_.has_shards() && !cluster_.has_recovered() && changes_disk && countdown_ > 0 &&
+      chance_.one_in(400))
+    return strike(process);
   if (stage == trigger_ && countdown_ > 0 && --countdown_ == 0) strike(process);
 }
 

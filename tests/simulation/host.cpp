@@ -45,13 +45,21 @@ struct Host::Visitor {
 
 Host::Host(const Model& model, Communicator& communicator, const ExchangeOptions& options,
            HostWitness& witness)
-    : model_(model), witness_(witness), communicator_(communicator), options_(options) {
+    : model_(model),
+      witness_(witness),
+      communicator_(communicator),
+      options_(options),
+      first_placement_(options.placement) {
   build();
 }
 
 void Host::build() {
   moves_built_ = moves_;
-  const auto rank_of = [&](SourceId id) { return mix(mix(moves_) + id) % communicator_.size(); };
+  const auto rank_of = [&](SourceId id) {
+    const std::uint64_t drawn = mix(mix(moves_) + id);
+    const bool stays = model_.has_shards && mix(drawn) % 8 != 0;
+    return stays ? first_placement_.rank_of(id) : drawn % communicator_.size();
+  };
   if (moves_ > 0) options_.placement = Placement::custom(model_.neurons, communicator_.size(), rank_of);
   exchange_.emplace(communicator_, worker_, options_);
   neurons_.resize(options_.placement.count_on(communicator_.rank()));

@@ -77,6 +77,7 @@ class Host final : public Simulation, Replayer {
   OneWorker worker_;
   Communicator& communicator_;
   ExchangeOptions options_;
+  Placement first_placement_;
   std::uint64_t moves_ = 0;  // as far as this process knows
   std::uint64_t moves_built_ = 0;
   std::optional<Exchange> exchange_;

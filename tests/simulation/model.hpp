@@ -42,6 +42,7 @@ struct Model {
   bool is_replayable = false;     ///< Whether checkpoints may leave out what is learned.
   bool has_slices = false;        ///< Whether they may hold a part of it.
   bool has_racks = false;         ///< Whether a lost disk takes those of the next machines with it.
+  bool has_shards = false;        ///< Whether an eviction or a move leaves most neurons where they are.
 };
 
 /// The model's course, computed without the library.

@@ -76,6 +76,7 @@ RunOptions Process::run_options() {
   options.may_recompute = command().may_recompute;
   options.accepts_lost_steps = command().accepts_lost_steps;
   options.id = around_.model.seed;
+  options.left_out = plan_.left_out;
   options.witness.address = command().witness;
   options.witness.accepts_missing_disks = command().accepts_missing_disks;
   options.witness.accepts_new_witness = command().accepts_new_witness;

@@ -45,6 +45,7 @@ struct Plan {
   CheckpointPolicy checkpoints;
   Duration longest_compute;
   bool needs_final_state = true;
+  std::vector<LeftOutMachine> left_out = {};
 };
 
 /// That of a launcher which starts at this time.

@@ -12,6 +12,9 @@ constexpr Duration time_limit = 600s;
 /// In the seeds from this one on, all models learn, and have slices. Every second one loses racks.
 constexpr std::uint64_t first_seed_with_slices = 1'000'000'000;
 
+/// From this one on they also keep shards on eight or more machines, and most faults meet a move of those.
+constexpr std::uint64_t first_seed_with_shards = 1'500'000'000;
+
 /// The seeds from this one on are histories of machines that are replaced and come back.
 constexpr std::uint64_t first_seed_of_histories = 2'000'000'000;
 
@@ -19,6 +22,7 @@ Model draw_model(std::uint64_t seed, Chance& chance) {
   Model model = Model::draw(chance);
   if (seed >= first_seed_with_slices) model.is_replayable = model.has_slices = true;
   model.has_racks = model.has_slices && seed % 2 == 0;
+  model.has_shards = seed >= first_seed_with_shards;
   return model;
 }
 
