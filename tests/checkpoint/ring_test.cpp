@@ -250,12 +250,14 @@ TEST(PlacesOfCopies, AreEvenOnTheDisksBesideASharedFolder) {
         const Cluster cluster = Cluster::with_folders(site_of);
         const Ring ring = cluster.ring();
         const Machine disks = count - sharing;
-        for (const auto& [layout, files] :
-             {std::pair(ring.whole(), cluster.files()), std::pair(ring.sliced().front(), std::size_t{2})}) {
+        for (const auto& [layouts, files] : {std::pair(std::span(&ring.whole(), 1), cluster.files()),
+                                             std::pair(ring.sliced(), std::size_t{2})}) {
           // The shared folder can take only one file of each share.
           const std::size_t even = std::max(files, ((files - 1) * count + disks - 1) / disks);
           for (Rank rank = 0; rank < count; ++rank) {
-            EXPECT_TRUE(site_of[rank] == first || 1 + layout.copied_to(rank).size() <= even)
+            std::size_t held = 0;
+            for (const CopyLayout& layout : layouts) held += 1 + layout.copied_to(rank).size();
+            EXPECT_TRUE(site_of[rank] == first || held <= even * layouts.size())
                 << cluster.name() << ", rank " << rank << " " << files;
           }
         }
