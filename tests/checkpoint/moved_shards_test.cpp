@@ -50,6 +50,16 @@ TEST_P(MovedShards, AreReadInPlaceByAnAdopterThatHasTheirCopy) {
   finish(3, 3, 200);
 }
 
+TEST_P(MovedShards, AreReadInPlaceFromASharedFolderThoughTheRanksHaveMovedUp) {
+  folder_of = [](Machine) { return 0; };
+  store(4, 4);
+  left_out = {{0, "evicted"}};
+  place({2, 0, 1, 2});
+  EXPECT_EQ(finish(3, 3, 80).result.first_step, 80U);
+  EXPECT_THAT(scratch_files, testing::IsEmpty());
+  finish(3, 3, 200);
+}
+
 using MovedSlices = MovedShards;
 INSTANTIATE_TEST_SUITE_P(Kinds, MovedSlices, testing::Values("slices"), name_of_kind);
 

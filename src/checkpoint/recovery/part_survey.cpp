@@ -14,16 +14,25 @@ namespace {
 struct PartFile {
   Rank part = 0;
   SearchedFolder folder;
+  Path name = {};  ///< Within that folder.
   Path path = {};
   PartHeader header = {};
   std::optional<Step> anchor = {};
   Chain chain = {};
   std::uint64_t sources = 0;
   std::uint64_t own_sources = 0;  ///< Those that this process has now.
+  std::optional<Rank> heir = {};  ///< The process that now has most of them, if one has.
 };
 
-std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id, StateKind kind) {
+void add_to_list(Bytes& list, Rank part, bool of_origin, const Path& name) {
+  ByteWriter output(list);
+  output.put(part);
+  output.varint(of_origin ? 1 : 0);
+  output.array(name.native());
+}
+
+std::map<Rank, Bytes> list_for_examiners(const Context& context, const SearchPath& folders,
+                                         const CheckpointId& id, StateKind kind) {
   std::map<Rank, Bytes> lists;
   for (const SearchedFolder& folder : folders) {
     if (folder.of_origin && id.step > context.origin_step()) continue;
@@ -34,32 +43,37 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
       if (!names.empty() && !folder.of_origin) context.disk.sync_folder(top / states / id.name());
       for (const PartName& name : names) {
         if (name.part >= id.parts) continue;
-        ByteWriter output(lists[examiner_of(folder.readers, name.part)]);
-        output.put(name.part);
-        output.varint(folder.of_origin ? 1 : 0);
-        output.array((states / id.name() / name.name()).native());
+        add_to_list(lists[examiner_of(folder.readers, name.part)], name.part, folder.of_origin,
+                    states / id.name() / name.name());
       }
     }
   }
-  std::vector<Parcel> parcels;
-  parcels.reserve(lists.size());
-  for (auto& [rank, bytes] : lists) parcels.push_back({rank, std::move(bytes)});
-  return parcels;
+  return lists;
 }
 
-/// One process of each site lists the files, and shares them out.
-std::vector<PartFile> files_to_examine(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id, StateKind kind) {
-  std::vector<Parcel> lists = list_for_examiners(context, folders, id, kind);
+/// Collective. Gives each process the files that are listed for it.
+std::vector<PartFile> deal_files(const Context& context, std::map<Rank, Bytes> by_rank) {
+  std::vector<Parcel> lists;
+  lists.reserve(by_rank.size());
+  for (auto& [rank, bytes] : by_rank) lists.push_back({rank, std::move(bytes)});
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
       PartFile file{input.get<Rank>(), {input.varint() != 0}};
-      file.path = file.folder.path(context) / input.text();
+      file.name = input.text();
+      file.path = file.folder.path(context) / file.name;
       files.push_back(std::move(file));
     }
   }
   return files;
+}
+
+std::optional<Rank> owner_of_most(const Placement& placement, std::span<const ItemEntry> entries) {
+  std::map<Rank, std::size_t> counts;
+  for (const ItemEntry& entry : entries) {
+    if (const Rank owner = placement.rank_of(entry.id); 2 * ++counts[owner] > entries.size()) return owner;
+  }
+  return {};
 }
 
 /// False for a file of some other run that has taken the origin's place.
@@ -80,6 +94,8 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   };
   file.sources = part.index().size();
   file.own_sources = fits ? std::ranges::count_if(part.index(), is_own) : 0;
+  if (fits && 2 * file.own_sources <= file.sources)
+    file.heir = owner_of_most(context.placement, part.index());
   return fits;
 }
 
@@ -137,6 +153,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
                                 context.ring.are_slices_apart(holding.sites.all());
     survey.has_all_copies = survey.has_all_copies && survey.is_twice_and_apart &&
                             (holding.links > 0 || context.ring.are_enough(holding.sites.all()));
+    survey.has_foreign_suppliers = survey.has_foreign_suppliers || holding.must_send != 0;
     const Rank supplier = holding.supplier == 0 ? part : holding.supplier - 1;
     if (context.sites.count() > 1) survey.places.push_back({holding.sites, supplier});
     if (!safe || holding.own_files < 2) survey.lone.push_back({part, supplier});
@@ -158,6 +175,32 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
     supplier = Holding::none;  // this process may have several files of the part
   }
   return survey;
+}
+
+/// Collective. Sets `files` to those of the state that this process has read the header of. One process of
+/// each site lists the files, and shares them out by their numbers. Ranks move up in an eviction, so a file
+/// then goes on to the process of its site that has its sources.
+PartSurvey read_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                        StateKind kind, const std::set<Path>& distrusted, RunObserver& observer,
+                        std::vector<PartFile>& files) {
+  const auto take = [&](std::map<Rank, Bytes> lists) {
+    std::vector<PartFile> dealt = deal_files(context, std::move(lists));
+    keep_passing(dealt, observer, [&](PartFile& file) {
+      return !distrusted.contains(file.path) && read_header(context, id, file);
+    });
+    std::ranges::move(dealt, std::back_inserter(files));
+    return tally(context, id, files);
+  };
+  PartSurvey survey = take(list_for_examiners(context, folders, id, kind));
+  const bool can_pass_on = context.sites.count() < context.communicator.size();
+  if (!survey.missing.empty() || !survey.has_foreign_suppliers || !can_pass_on) return survey;
+  std::map<Rank, Bytes> passed_on;
+  std::erase_if(files, [&](const PartFile& file) {
+    if (!file.heir || file.folder.of_origin || context.sites.of(*file.heir) != context.site()) return false;
+    add_to_list(passed_on[*file.heir], file.part, false, file.name);
+    return true;
+  });
+  return take(std::move(passed_on));
 }
 
 }  // namespace
@@ -199,12 +242,9 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
 
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
                         const std::set<Path>& distrusted, RunObserver& observer, StateKind kind) {
-  std::vector<PartFile> files = files_to_examine(context, folders, id, kind);
+  std::vector<PartFile> files;
   // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
-  keep_passing(files, observer, [&](PartFile& file) {
-    return !distrusted.contains(file.path) && read_header(context, id, file);
-  });
-  PartSurvey survey = tally(context, id, files);
+  PartSurvey survey = read_headers(context, folders, id, kind, distrusted, observer, files);
   if (!survey.missing.empty()) return survey;
   const std::size_t before = files.size();
   keep_passing(files, observer, [&](const PartFile& file) { return verify(context, file); });
@@ -215,9 +255,8 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
 
 PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
                           RunObserver& observer) {
-  std::vector<PartFile> files = files_to_examine(context, folders, link.id, link.kind());
-  keep_passing(files, observer, [&](PartFile& file) { return read_header(context, link.id, file); });
-  PartSurvey survey = tally(context, link.id, files);
+  std::vector<PartFile> files;
+  PartSurvey survey = read_headers(context, folders, link.id, link.kind(), {}, observer, files);
   for (const PartFile& file : files) survey.unchecked.push_back(file.path);
   return survey;
 }

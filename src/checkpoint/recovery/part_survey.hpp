@@ -36,10 +36,11 @@ struct PartSurvey {
   bool in_place = false;       ///< Both, and several sites have all copies.
   /// They have two files of every part, and a lost rack leaves one if there are several sites.
   bool is_twice_and_apart = false;
-  bool has_all_copies = false;    ///< Also a third, where a save makes one. A chain's links need none.
-  std::vector<Path> supplied;     ///< Over all processes, one file for each part.
-  std::optional<Path> own;        ///< That of them which has just this process's sources, if any has.
-  std::uint64_t own_sources = 0;  ///< How many of this process's sources the `supplied` ones have.
+  bool has_all_copies = false;         ///< Also a third, where a save makes one. A chain's links need none.
+  std::vector<Path> supplied;          ///< Over all processes, one file for each part.
+  std::optional<Path> own;             ///< That of them which has just this process's sources, if any has.
+  std::uint64_t own_sources = 0;       ///< How many of this process's sources the `supplied` ones have.
+  bool has_foreign_suppliers = false;  ///< Some supplier must send most of its part.
   Chain chain;
   std::vector<PartPlace> places;  ///< By part, on several sites.
   std::vector<LonePart> lone;
