@@ -17,4 +17,37 @@ After that, each rank either gains shards or loses some, and only as many as its
 
 A rank may now have one shard more than its share. That is up to 2% with 48 blocks a rank, 1.6% with classes of ids, and 6% with the least of 16 blocks. The shards are cut anew if a rank would have fewer than 12, or if the processes have halved or grown by a quarter.
 
-A recovery lets the owner of most of a part supply it, and reads its own items where they lie. On a shared folder, a part still goes to the rank of its old number, which sends the items on.
+A recovery lets the owner of most of a part supply it, and reads its own items where they lie. Ranks move up in an eviction, so in a shared folder a part is passed to its owner once its index is read.
+The moved items of many links are fetched at once, as long as they take no more scratch room than one link and a half.
+
+## Scattering the copies
+
+Let S be a machine's weights. In an eviction from eight, 6/7 S go to the adopters, and 2 S make new second copies. With the copy on the opposite machine, that one sends all of it. And since any half in a row had to be outlasted, both of those shares needed two new files.
+
+Now the links of a chain take turns at up to four machines within two places of the opposite one, and within the other half. Each turn is a permutation, so every disk still gets one machine's copies in every save. All lone files of all links are sent side by side, straight to their last place, once the replay has fetched what it needs.
+If a disk refuses one, the rest goes link by link as before.
+
+These figures are calculated, for S = 8.7 GB and 100 MB/s. A second lost disk is fatal if it is one of the w holders. That danger lasts for about 60 s of waiting and building, and for the sending.
+
+| Holders w | Neighbours that may go, of 8, 16, 64 | Fatal pairs, of 8 and 64 | A holder sends for | Risk from independent losses |
+| --- | --- | --- | ---: | ---: |
+| 1, in 0.8.2 | 4, 8, 32 | 14%, 1.6% | 420 s | 1 |
+| 2, within one place | 3, 7, 31 | 29%, 3.2% | 124 s | 0.8 |
+| **3 or 4, within two** | 2, 6, 30 | 43%, 6.3% | 83 or 62 s | 0.9 or 1.0 |
+| 8, within four | none, 4, 28 | 13% of 64 | 31 s | 1.5 |
+| The whole other half | 1 | 57%, 51% | 62 s, or 8 s of 64 | 1.0, or 4.5 |
+
+The sending goes on beside a replay of a minute or more. So from four holders on, a wider scatter gains no time, and only adds risk. In lists longer than eight, a machine at the end of a half has fewer holders, and one of them has at least half of its copies.
+Lists shorter than eight keep the opposite place. Whole checkpoints and the record keep the old rule, since they have a third file.
+
+**A copy does not lie where its shard is adopted.** That would take a file for each holder in every link. With an even load, w holders can adopt only w/7 of the lost share, or w/63. So it would save 0.3 S of 2.86 S on eight machines, and 0.05 S on 64.
+The wanted 2.5 S need a scatter over the whole other half, at the risk of the last row. The busiest link sets the time, and that sends less than S either way.
+
+## Shares
+
+| Change | Why |
+| --- | --- |
+| The calibration takes the best of four rounds | A machine that is disturbed for a part of it is not slow. |
+| Machines within 10% of the middle one count as equal | One slow machine no longer gives all others shares that are fitted to noise. |
+| A move to equal shares needs no margin | The margin of 10% kept [0.81 to 1.18](bugs/1580-equal-machines-keep-uneven-shares.md) for minutes. |
+| A loss of 15% that has lasted for 30 s moves at once | With a move of 100 s, a machine at half speed had to wait for about 280 s. Such moves are ten times their cost apart, since stolen time wanders. |
