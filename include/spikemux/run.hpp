@@ -196,6 +196,9 @@ struct RunOptions {
   /// a disk of that size, and a write beyond it throws OverQuota. Alike for the processes that share the
   /// folder, and on all processes or on none.
   std::optional<std::uint64_t> disk_budget = {};
+  /// Empty, or the name of each machine's rack, also of those that are left out. Alike on all processes.
+  /// No rack then has all copies of anything.
+  std::vector<std::string> racks = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

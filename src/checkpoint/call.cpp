@@ -32,6 +32,8 @@ std::vector<Term> terms_of(const RunOptions& options) {
   const bool is_periodic = policy.when == CheckpointPolicy::When::periodic;
   std::optional<Origin> origin = options.origin;
   if (origin) origin->step = 1;  // One that has gone on gives later processes a later step.
+  Digest racks = 0;
+  for (const std::string& rack : options.racks) racks = checksum(text_bytes(rack), racks);
   return {{"last steps", options.last_step},
           {"intervals", options.interval_steps},
           {"checkpoint policies", static_cast<std::uint64_t>(policy.when)},
@@ -45,6 +47,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"needs for a witness", options.witness.is_required ? 1U : 0U},
           {"trust in the first machine", options.witness.trusts_first_machine ? 1U : 0U},
           {"uses of a disk budget", options.disk_budget ? 1U : 0U},
+          {"racks", racks},
           {"ids", options.id},
           {"origins", stored_digest(0, origin)}};
 }

@@ -25,6 +25,12 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
     throw UsageError(fmt::format("the placement is for {} processes, and the run has {}",
                                  options.placement.processes(), communicator.size()));
   }
+  if (const std::size_t listed = communicator.machines().count() + options.left_out.size();
+      !options.racks.empty() && options.racks.size() != listed) {
+    throw InputError(
+        fmt::format("the racks are named for {} machines, but the list has {}; name one for each, or none",
+                    options.racks.size(), listed));
+  }
   if (options.last_step > max_step) {
     throw InputError(fmt::format("{} steps are more than {}", options.last_step, max_step));
   }
@@ -109,7 +115,7 @@ class Runner {
   }
 
   StartingPoint recover_or_refuse(Context& context) try {
-    find_sites(context, options_.left_out);
+    find_sites(context, options_.left_out, options_.racks);
     budget_.share_out(context);
     find_broken_folders(context);
     NoticesUnlessOvertaken notices(context, observer_);

@@ -1,5 +1,6 @@
 // Whatever a run has gone through, a lost rack, or any one lost file, costs it no saved step.
 #include <fstream>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -146,10 +147,28 @@ TEST_P(StepsOfEightMachines, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvict
 
 TEST_P(StepsOfEightMachines, OutlastEachRackBeforeAndAfterAnEviction) {
   store(8, 8);
-  finish(8, 8, 400);
-  expect_to_outlast(racks(8), 8, 400);
+  finish(8, 8, 220);  // The links have then reached two of each machine's holders.
+  expect_to_outlast(racks(8), 8, 220);
   back_up();
-  expect_to_outlast_racks_without({3}, 8, 400);
+  expect_to_outlast_racks_without({3}, 8, 220);
+}
+
+TEST_P(StepsOfEightMachines, OutlastEachNamedRackWhereverItsMachinesStand) {
+  store(8, 8);
+  Step step = 80;
+  for (const std::string_view pattern : {"abababab", "aaaaabbb", "abbccdda"}) {
+    named_racks.clear();
+    std::map<char, std::vector<Path>> by_name;
+    for (Machine machine = 0; machine < 8; ++machine) {
+      named_racks.emplace_back(1, pattern[machine]);
+      by_name[pattern[machine]].push_back(folder(machine));
+    }
+    std::vector<std::vector<Path>> losses;
+    for (const auto& [name, folders] : by_name) losses.push_back(folders);
+    finish(8, 8, step += 40);
+    expect_to_outlast(losses, 8, step);
+  }
+  EXPECT_THAT(run_all(7, 7, step)[0].error, testing::HasSubstr("named for 8 machines"));
 }
 
 using StepsWithoutSlices = SavedSteps;

@@ -96,6 +96,7 @@ class ToyRun : public testing::Test {
   ToyModel model;
   std::vector<std::string> names;  // of the machines, unless any will do
   std::vector<LeftOutMachine> left_out;
+  std::vector<std::string> named_racks;
   std::optional<std::uint64_t> disk_budget;
   CheckpointPolicy policy = {When::periodic, 20};
   SkippingScheduler scheduler;
@@ -170,6 +171,7 @@ class ToyRun : public testing::Test {
                        witness,
                        id};
     options.left_out = left_out;
+    options.racks = named_racks;
     options.disk_budget = disk_budget;
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };

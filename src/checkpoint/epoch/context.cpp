@@ -123,7 +123,8 @@ bool is_first_on_machine(const Communicator& communicator) {
   return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
 }
 
-void find_sites(Context& context, std::span<const LeftOutMachine> left_out) {
+void find_sites(Context& context, std::span<const LeftOutMachine> left_out,
+                std::span<const std::string> racks) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;
   const Path folder = checkpoints_in(context.folder);
@@ -155,9 +156,10 @@ void find_sites(Context& context, std::span<const LeftOutMachine> left_out) {
   if (first != probe.machine || held > 0) sightings.push_back({probe.machine, first, held});
   sightings = concatenate_all(communicator, sightings);
   context.sites = group_by_sightings(machines, sightings);
-  const FullList full_list = agree_on_full_list(communicator, left_out);
-  context.ring = Ring(machines, context.sites,
-                      context.sites.count() > 1 ? agree_on_hosts(communicator) : machines, full_list);
+  const FullList full_list = agree_on_full_list(communicator, {left_out, racks});
+  context.ring =
+      Ring(machines, context.sites,
+           context.sites.count() > 1 ? agree_on_hosts(communicator, {left_out, racks}) : machines, full_list);
   while (context.keepers.size() <= context.ring.whole().copy_count())
     context.keepers.push_back(next_keeper(context, sightings));
 }

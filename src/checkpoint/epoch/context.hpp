@@ -66,7 +66,8 @@ struct Context {
 /// Collective: sets the sites, their ring and the keepers. A site is a group of machines that share the run's
 /// folder. Also makes that folder, and leaves a probe in it. Throws InputError if the processes of a machine
 /// do not share it, or if a part of it is a link or a mount.
-void find_sites(Context& context, std::span<const LeftOutMachine> left_out = {});
+void find_sites(Context& context, std::span<const LeftOutMachine> left_out = {},
+                std::span<const std::string> racks = {});
 
 /// Collective, once the sites are known: sets `displaced`.
 void find_broken_folders(Context& context);
