@@ -56,18 +56,39 @@ The figures are core-ns for a delivery, a fifth of which are static: the median 
 A second series, at a load of 25 to 75, had medians of 4.2, 4.5, 7.7, 8.0, 8.7, 11 and 12 ns for a delivery. So the two rules that matter took 1.7 and 1.8 times again. Whether the
 older rule has lost a few percent cannot be told at such a load. No rehearsed rank was measured.
 
-The target of 1.5 times is not met yet. Nothing was tuned. These are left:
+### On vectors
 
-- Declared rules do without the row vectors of AVX-512, and copy each weight into a column and back.
-- The last two rules branch on `has_paired`, which probably keeps their loops scalar. Exponents other than 0 and 1 call the scalar `pow`.
-- The replay's lanes are structs, and take branches for each synapse. It needs about twice the time of the delivery, so `replay_time()` says that for these models, and `--weights-every auto` stores slices sooner.
+That missed the target of 1.5 times. A profile had the scalar loops around the handlers at 4,600 of about 12,000 samples of the delivery, and the handlers at 500. Two changes followed, and no bit changed:
+
+- `RuleChanges` gathers and scatters on vectors, and takes AVX-512's row vectors. A rule that does not read `has_paired` says so. The triplet rule's own passes fell from 5,900 samples to about 3,800, and its reading became STDP's.
+- The replay takes declared rules through STDP's lanes. The handlers get all lanes, and a mask keeps the results of those that are due. `has_paired` follows from the two gaps, so no lane keeps it. The lanes of structs are gone.
+
+`bench/rules/rules.py` took these core-ns for a delivery, on two workers of a Xeon with AVX-512: the median and range of three turns. **The machine had a load of 80 to 160 on 32 cores**, and the times are by the clock, so only the ratios mean
+anything, and only roughly. The replay is CPU time, from one run of `bench_rank_weights` on `hpc_4m` with 1,024 processes and 12 spikes of each neuron. NEST's are CPU time on one thread with 2 million synapses, from one run of `in_nest.py`.
+
+| Rule | One machine | A rank of 256 × 48 | Replay | NEST 3.11 |
+| --- | ---: | ---: | ---: | ---: |
+| `stdp_pl_synapse_hom` | 11.7 (6.3–17.3) | 21.3 (20.4–27.6) | 15 | 78 |
+| `vogels_sprekeler_synapse` | 12.2 (10.9–19.4) | 25.1 (21.2–26.8) | 20 | 69 |
+| `stdp_triplet_synapse` | 13.5 (12.6–16.0) | 23.7 (20.2–28.4) | 30 | 78 |
+| `stdp_dopamine_synapse`, b = 0 | 21.0 (17.8–31.5) | 19.8 (16.7–40.5) | 34 | 6,200 |
+| A round of normalization, in ms of model time | 58 (46–78) | 74 (49–81) | | 20,000 from the script |
+
+So the two rules take about 1.2 times STDP's time, and dopamine up to 1.8 times. `replay_time()` now says 1.25 deliveries for these models. Repeat the table on an idle machine before quoting it.
+
+Left: exponents other than 0 and 1 call the scalar `pow`, and records with an own value have no row vectors.
+
+## `weight_recorder`
+
+An event is two samples of its target, the sender and the weight. An index among the target's synapses, as a `weight_sampler` has, would take half the bytes. But each slot would need its index in memory, a script would need the wiring,
+and two spikes in one step would collide. While a recorder is open, each interval delivers all its late rows, since its samples are due at its end.
+
+In a script, held spikes pass in the next `Simulate`, as in NEST. A checkpoint may come between that and the next events, so they are sent before it, and the script drops any that a recovery sends again.
+Static synapses are refused, since most never pass the `Transmitter`. A script gets no `ports` or `receptors`, and no files.
 
 ## What comes next
 
 [Dopamine](dopamine.md) and [normalization](normalization.md) have pages of their own.
-
-**`weight_recorder`.** It records at each delivery, not at fixed steps, so it fits the spike record better than `SampleFrames`. `Transmitter::pass_on` has the rows if `lists_rows` is set, as for the audit,
-and the double weight is in the record at that moment. Set that only for recorded types. Late rows pass after their interval, so a save must first deliver all, and events need sorting by step, source and target. A replay must record nothing.
 
 **Users' equations.** Add one alternative to `SynapseModel` whose `state()` comes from the equations, and evaluate them in `RuleColumns`' two calls; the reference passes columns of one.
 `learned_doubles()` is 1 or 2 today. The lists and exports go by its value, but `own_after` and `take_rows` would need a loop and more sizes. More than two source traces need a larger `SourceTrace` for such types alone.

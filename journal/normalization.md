@@ -23,7 +23,7 @@ A round ends an exchange, as a `weight_sampler` does. Each worker then sums the 
 
 Time constants cannot follow a schedule, since a longer `tau_plus` needs spikes that histories have forgotten.
 
-The factors take 8 bytes for each neuron and round since the last link. [The rules' journal](learning-rules.md#the-cost) has the time of a round.
+The factors take 8 bytes for each neuron and round since the last link. [The rules' journal](learning-rules.md#on-vectors) has the time of a round.
 
 ## What is left
 

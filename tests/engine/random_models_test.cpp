@@ -152,6 +152,12 @@ class Generator {
     for (int left = between(0, 9); left > 0; --left) text += projection();
     for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     for (int left = between(0, 5); left > 0; --left) text += varying_stimulus();
+    for (const char* type : {"learning", "twin", "bounded_below"}) {
+      if (!has_protocols_ && !has_dopamine_) break;
+      text += fmt::format(
+          "[[recorder]]\nname = '{0}'\nmodel = 'weight_recorder'\nsynapse_type = '{0}'\n{1}\n{2}\n", type,
+          one_of({"stop = 25.0", "senders = 'p0'", "targets = [1]"}), one_of({"", "start = 13.3"}));
+    }
     text.insert(0, "quirks = ['shared_streams']\n");  // A stimulus's draws may hit another one's position.
     return model_from((by_source_ ? "wiring = 'by-source'\n" : "") + text,
                       between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);

@@ -226,7 +226,7 @@ def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
     for name, rules in node_rules().items():
         if name == "ou_noise_generator" and name not in nest.node_models:  # It came with NEST 3.11.
             continue
-        if name == "volume_transmitter":  # It is a parrot here, and from_nest refuses it.
+        if name in ("volume_transmitter", "weight_recorder"):  # from_nest refuses them.
             continue
         status = nest.Create(name).get()
         assert list(rules.obstacles(status)) == [], name

@@ -205,6 +205,24 @@ def test_dopamine_goes_through_branches_and_forecasts(tmp_path):
         spikemux.plan(model, processes=1, threads=1)
 
 
+def test_a_weight_recorder_has_each_passage_with_its_weight(tmp_path):
+    model = with_protocol(tmp_path / "model.toml", "")
+    recorder = (
+        "[[recorder]]\nname = 'seen'\nmodel = 'weight_recorder'\nsynapse_type = 'stdp_triplet_synapse'\n"
+    )
+    model.write_text(
+        model.read_text() + recorder + "senders = { first = 1, last = 30 }\ntargets = [2, 7, 40]\n"
+    )
+    spikemux.run(model, tmp_path / "run", duration=130, processes=3, **OPTIONS)
+    run = spikemux.resume(tmp_path / "run", duration=400, processes=2, threads=2, progress=False)
+    assert spikemux.compare(run, spikemux.reference(model, tmp_path / "reference"))
+    events, listed = run.traces("seen"), run.weights("stdp_triplet_synapse")
+    listed = listed[(listed["source"] <= 30) & np.isin(listed["target"], [2, 7, 40])]
+    counts = np.bincount(run.spikes().ids, minlength=61)[listed["source"]]
+    assert len(events) == counts.sum() > 20
+    assert set(listed["weight"][counts > 0]) <= set(events["weight"])
+
+
 def test_stored_runs_stay_valid(whole):
     """A run is known by these, so no later list of rules or way of computing them may change them."""
     report = whole.report()
@@ -221,6 +239,7 @@ for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_syn
     nest.Connect(cells, cells, syn_spec={"synapse_model": model, "weight": 20.0})
 nest.Connect(cells, nest.Create("spike_recorder"))
 nest.Normalize("stdp_triplet_synapse", 0.7, mean=30.0)
+nest.SetDefaults("rewarded", {"weight_recorder": nest.Create("weight_recorder")})
 nest.Simulate(100.4)
 assert abs(sum(nest.GetConnections(synapse_model="stdp_triplet_synapse").weight) - 16 * 30) < 1
 nest.Normalize("stdp_triplet_synapse", None)

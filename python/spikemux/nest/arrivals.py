@@ -41,13 +41,21 @@ class Arrivals:
         columns = {name: values[is_due] for name, values in zip(names, field("value").T, strict=True)}
         return steps[is_due], columns | {"id": field("neuron")[:, 0][is_due].astype(int) + 1}
 
+    def pairs(self, recorder: str, first_step: int, last_step: int) -> NDArray[Any]:
+        """A weight_recorder's samples, two in a row. A recovery may have sent some twice."""
+        own = self._samples[self._by_recorder[recorder][1]]
+        own = own[(own["step"] >= first_step) & (own["step"] <= last_step)]
+        own = own[np.lexsort([own[key] for key in ("index", "neuron", "step")])]
+        return np.asarray(own[np.concatenate([[True], own[1:] != own[:-1]])[: len(own)]].reshape(-1, 2))
+
     @cached_property
     def _by_recorder(self) -> dict[str, tuple[list[str], NDArray[Any]]]:
         numbers = self._samples["recorder"]
         ends = np.bincount(numbers, minlength=len(self._recorders)).cumsum()
         rows = np.split(np.argsort(numbers, kind="stable"), ends[:-1])
         return {
-            each["name"]: (each["record_from"], own) for each, own in zip(self._recorders, rows, strict=True)
+            each["name"]: (each.get("record_from", []), own)
+            for each, own in zip(self._recorders, rows, strict=True)
         }
 
 

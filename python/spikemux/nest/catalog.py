@@ -2,7 +2,7 @@
 
 import copy
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from ..model import Table
@@ -30,6 +30,7 @@ class NestModel:
     defaults: Table
     normalization: Table | None = None  # As in a model file.
     transmitter: int | None = None  # The id of a synapse model's volume_transmitter.
+    weight_recorder: int | None = None  # Likewise.
 
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""
@@ -99,9 +100,7 @@ class Catalog:
         model = self[existing]
         if name in self._models or is_nest_model(name):
             raise NESTError(f"there is already a model {name}")
-        self._models[name] = NestModel(
-            name, model.original, model.rules, copy.copy(model.defaults), transmitter=model.transmitter
-        )
+        self._models[name] = replace(model, name=name, defaults=copy.copy(model.defaults), normalization=None)
         self.is_changed = True
         return self._models[name]
 

@@ -24,6 +24,7 @@ from .nodes import Ids, Nodes
 from .pending import on_failure
 from .settings import Settings
 from .stimuli import Stimuli
+from .weight_recorders import sections_of_weight_recorders
 from .wiring import Wiring
 
 
@@ -85,8 +86,11 @@ class Description:
             "population": self._populations(),
             "projection": memo.get("projections", scalings, self.wiring.projections),
             "stimulus": self._stimuli.sections,
-            "recorder": self.meters.tables(),
+            "recorder": [*self.meters.tables(), *(table for _, table in self.weight_sections())],
         }
+
+    def weight_sections(self) -> list[tuple[int, Table]]:
+        return list(sections_of_weight_recorders(self.wiring, self._nodes)) if self.wiring else []
 
     def with_synapse_types(self, document: Table) -> Table:
         """An earlier model with the present ones."""

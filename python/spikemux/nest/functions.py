@@ -88,7 +88,7 @@ def Install(module_name: str) -> None:
 def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) -> None:
     """As in NEST, the copy stays if its defaults are wrong."""
     model = current().catalog.copy(existing, new)
-    _set_defaults(model, {} if params is None else _take_transmitter(model, params))
+    _set_defaults(model, {} if params is None else _take_nodes(model, params))
 
 
 def SetDefaults(model: str, params: Any, val: Any = None) -> None:
@@ -96,7 +96,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         raise WrongType("with val, params must be the name of one value")
     if val is not None or params != {}:
         found, values = current().catalog[model], params if val is None else {params: val}
-        values = _take_transmitter(found, values)
+        values = _take_nodes(found, values)
         _require_single_values(found, values)
         # Nodes keep the defaults with which they were created.
         with changing_model(lambda: dict(found.defaults) if found.rules.role == "synapse" else None):
@@ -125,21 +125,30 @@ def Normalize(
         found.normalization = None if interval is None else keys | {"method": str(method)}
 
 
-def _take_transmitter(model: NestModel, params: Any) -> Any:
-    """Returns the other defaults."""
-    rules = synapse_rules().get(model.original)
-    if not (rules and has_transmitter(rules.model) and isinstance(params, Mapping)):
+def _take_nodes(model: NestModel, params: Any) -> Any:
+    """Sets those defaults of a synapse model that are nodes, and returns the others."""
+    if model.rules.role != "synapse" or not isinstance(params, Mapping):
         return params
-    if (node := params.get("volume_transmitter")) is not None:
-        kernel = current()
-        if not isinstance(node, NodeCollection) or len(node) != 1:
-            raise NESTError("volume_transmitter must be a NodeCollection of one node")
-        if kernel.catalog[node.get("model")].original != "volume_transmitter":
-            raise NESTError(f"a {node.get('model')} is no volume_transmitter")
-        if kernel.settings.step > 0 and model.transmitter not in (None, *node.tolist()):
+    others, in_file = dict(params), synapse_rules()[model.original].model
+    if has_transmitter(in_file) and "volume_transmitter" in others:
+        node = _one_node(others.pop("volume_transmitter"), "volume_transmitter")
+        if current().settings.step > 0 and model.transmitter not in (None, node):
             raise unsupported(f"another volume_transmitter for {model.name} after Simulate")
-        [model.transmitter] = node.tolist()
-    return {key: value for key, value in params.items() if key != "volume_transmitter"}
+        model.transmitter = node
+    if isinstance(recorder := others.get("weight_recorder"), NodeCollection):
+        if len(recorder) > 0 and in_file == "static_synapse":
+            raise unsupported(f"a weight_recorder for {model.name}, whose weights stay as they are")
+        del others["weight_recorder"]
+        model.weight_recorder = _one_node(recorder, "weight_recorder") if len(recorder) > 0 else None
+    return others
+
+
+def _one_node(given: Any, model: str) -> int:
+    if not isinstance(given, NodeCollection) or len(given) != 1:
+        raise NESTError(f"{model} must be a NodeCollection of one node")
+    if current().catalog[given.get("model")].original != model:
+        raise NESTError(f"a {given.get('model')} is no {model}")
+    return int(given.tolist()[0])
 
 
 def _require_single_values(model: NestModel, params: Any) -> None:

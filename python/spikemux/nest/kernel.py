@@ -120,6 +120,8 @@ class Kernel:
         arrivals = self._advance(steps.stop, pending) if steps and self.nodes.populations else None
         sections = self._description.meters.sections
         events = self.recorders.fetch(harvest, arrivals, sections) if steps and self._live else {}
+        if arrivals is not None:
+            events |= self.recorders.fetch_weights(harvest, arrivals, self._description.weight_sections())
         self.recorders.write(events, pending)
         with uninterrupted():  # Up to here, a Ctrl-C or an error leaves the script as it was before the call.
             pending.close()

@@ -23,6 +23,7 @@ from .nodes import Creation, Ids
 from .parameters import Parameter
 from .status import Status, refusal
 from .waves import WAVE_MODELS, WAVE_STATE
+from .weight_recorders import ENDS
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 EMPTY_HISTORY = {"t_spike": -1.0, **ARCHIVE}
@@ -134,7 +135,10 @@ def as_indexed(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> Mapping[s
 
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
     """A list has a value for each node, unless the node's value is itself a list."""
-    values = {key: by_position(value) for key, value in values.items()}
+    values = {
+        key: value.tolist() if key in ENDS and hasattr(value, "tolist") else by_position(value)
+        for key, value in values.items()
+    }
     for key, value in values.items():
         if isinstance(value, Parameter) and value.is_spatial():
             values[key] = kernel.nodes.draw(value, ids, kernel.settings.rng)

@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ..model import Table
 from ..nest_rules.sections import multimeter_keys, window
 from .arrivals import Arrivals
 from .devices import Devices
@@ -27,6 +28,7 @@ from .nodes import Ids, Nodes
 from .recording import Events, Recording, in_slices
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
+from .weight_recorders import weight_events
 from .windows import Window, window_of
 
 MOST_LOOKED_UP = 8  # For more spike recorders, it pays to sort the spikes once.
@@ -151,6 +153,19 @@ class Recorders:
             if self.of_node[node].values["record_to"] != "memory":
                 spikes[node] = in_slices(own, own["senders"], harvest.slice_steps)
         return spikes | dict(self._samples(harvest, record, sections))
+
+    def fetch_weights(
+        self, harvest: Harvest, record: Arrivals, sections: list[tuple[int, Table]]
+    ) -> dict[int, Events]:
+        """Likewise. Spikes pass their synapses when samples are handed on."""
+        names = defaultdict(list)
+        for node, table in sections:
+            names[node].append(table["name"])
+        due = harvest.samples
+        return {
+            node: weight_events(own, record, due.start + 1, due.stop, self._nodes, harvest.slice_steps)
+            for node, own in names.items()
+        }
 
     def hand_out(self, events: dict[int, Events], slice_steps: int) -> None:
         lines: list[str] = []

@@ -56,19 +56,27 @@ class Recording:
     def events(self) -> Table:
         ordered = [in_slices(own, own["senders"], slice_steps) for own, slice_steps in self._unordered]
         self._kept, self._unordered = self._kept + ordered, []
-        names = self.values.get("record_from", [])
+        names = self._names()
         empty = {"senders": np.empty(0, int), "steps": np.empty(0, int)} | {
-            name: np.empty(0) for name in names
+            name: np.empty(0, int if name == "targets" else float) for name in names
         }
         events = {
             key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
         }
         if (threads := self._settings.values["local_num_threads"]) > 1:
             narrow = np.min_scalar_type(threads)  # NumPy sorts such numbers by counting.
-            order = np.argsort(self._thread_of(events["senders"]).astype(narrow), kind="stable")
+            order = np.argsort(
+                self._thread_of(events.get("targets", events["senders"])).astype(narrow), kind="stable"
+            )
             events = {key: values[order] for key, values in events.items()}
         columns = self._columns(events)
         return {key: columns[key] for key in sorted(columns) if self._has_names or key not in names}
+
+    def _names(self) -> list[str]:
+        """Of the events' values."""
+        return (
+            ["targets", "weights"] if "senders" in self.values else list(self.values.get("record_from", []))
+        )
 
     def filenames(self) -> list[str]:
         settings, values = self._settings.values, self.values
@@ -131,7 +139,7 @@ class Recording:
         return {
             "senders": events["senders"],
             **times,
-            **{key: events[key] for key in values.get("record_from", [])},
+            **{key: events[key] for key in self._names()},
         }
 
     def lines(self, events: Events) -> Iterator[str]:

@@ -51,7 +51,7 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
         status = nest.NodeCollection([node]).get()
         model = nodes.models[node] = original_of(status["model"])
         refuse = refusals.add_recording if status["element_type"] == "recorder" else refusals.add
-        if model not in node_rules() or model == "volume_transmitter":
+        if model not in node_rules() or model in ("volume_transmitter", "weight_recorder"):
             refuse(f"the {status['element_type']} model {model}", node)
             continue
         for key in node_rules()[model].obstacles(status):

@@ -146,6 +146,7 @@ def node_rules() -> dict[str, ValueRules]:
             {"mean": 0.0, "std": 0.0, "dt": 1.0}, {"frequency": 0.0, "phase": 0.0}, {"std_mod": 0.0}
         ),
         "spike_recorder": _recorder("spike_recorder", {}, {}),
+        "weight_recorder": _recorder("weight_recorder", {"senders": [], "targets": []}, {}),
         "multimeter": _recorder("multimeter", {"interval": 1.0, "record_from": []}, {"offset": 0.0}),
         "voltmeter": _recorder("multimeter", {"interval": 1.0, "record_from": ["V_m"]}, {"offset": 0.0}),
     }

@@ -90,7 +90,7 @@ def connection_obstacle(source_role: str, target_role: str, model: str) -> str |
     """Why a synapse of this model cannot lead from a node of one role to one of the other."""
     if source_role == "generator" and model != "static_synapse":
         return f"a {model} from a generator (put a parrot_neuron between them)"
-    if target_role == "neuron" and source_role != "spike_recorder":
+    if target_role == "neuron" and source_role not in ("spike_recorder", "weight_recorder"):
         return None
     if (source_role, target_role) in (("neuron", "spike_recorder"), *GENERATOR_RECORDINGS):
         return None

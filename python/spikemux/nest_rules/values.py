@@ -39,7 +39,7 @@ RANGES = {
 class ValueRules:
     """Each table holds NEST's defaults."""
 
-    role: str  # neuron, generator, spike_recorder, multimeter or synapse.
+    role: str  # neuron, generator, spike_recorder, multimeter, weight_recorder or synapse.
     carried: Table  # These go into the model.
     harmless: Table = field(default_factory=dict)  # No value of these changes a spike.
     fixed: Table = field(default_factory=dict)  # A model can express only their defaults.

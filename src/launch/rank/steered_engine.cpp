@@ -139,6 +139,7 @@ void SteeredEngine::go_to(Step step) {
   held_.clear();
   samples_.clear();
   outbound_.clear();
+  has_late_events_ = false;
   earlier_totals_.assign(sim::total_count, 0);
   loaded_totals_.assign(steered_total_count, 0);
   if (director_) {
@@ -324,12 +325,19 @@ Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {
                                          [&](Spike spike) { return spike.step <= steps.last; });
   const Ballot tally = engine().pass(steps, std::span(held_.begin(), end), ballot);
   held_.erase(held_.begin(), end);
+  // What a weight_recorder sees of held spikes goes with the next advance. A recovery may send that twice.
+  const std::size_t samples = samples_.size();
+  balanced_.take_samples(samples_);
+  if (step_ >= events_after_ && sim::has_weight_recorder(model().recorders)) {
+    outbound_.add({}, std::span(samples_).subspan(samples));
+    has_late_events_ = true;
+  }
   passed_ = steps.last;
   return tally;
 }
 
 void SteeredEngine::send_events() {
-  if (step_ <= events_after_) return;
+  if (!std::exchange(has_late_events_, false) && step_ <= events_after_) return;
   events_after_ = step_;
   const Bytes events = outbound_.gather_events(model(), step_);
   if (director_) director_->answer(Reply::events, events);

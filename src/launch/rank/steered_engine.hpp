@@ -93,6 +93,7 @@ class SteeredEngine final : public Simulation {
   std::optional<std::pair<Step, Digest>> saved_history_;  // of this epoch's last save
   bool has_widest_sums_ = false;
   bool has_begun_ = false;
+  bool has_late_events_ = false;  // of steps whose other events were sent
   TimePoint next_look_;
 };
 

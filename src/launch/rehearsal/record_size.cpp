@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "simulator/dynamics/learning/weight_events.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -52,6 +53,10 @@ double record_bytes(const sim::Model& model, const Activity& activity) {
     const Step stop = std::min(recorder.stop, model.last_step);
     const Step times = stop / recorder.interval - std::min(recorder.start, stop) / recorder.interval;
     bytes += times * samples_in_a_step(model, recorder) * sample_bytes;
+  }
+  for (const sim::Projection& each : model.projections) {
+    const double rate_hz = activity[sim::find_population(model.populations, each.sources.first)].rate_hz;
+    bytes += sim::predict_event_samples(model, each, rate_hz) * sample_bytes;
   }
   return bytes;
 }

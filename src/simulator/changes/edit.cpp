@@ -26,6 +26,8 @@ ModelDraft empty_draft(const Model& model) {
 /// Stimuli and recorders do not need the populations' parameters, which may be long lists.
 ModelDraft draft_for_devices(const Model& model) {
   ModelDraft draft = empty_draft(model);
+  draft.model.synapse_types = model.synapse_types;
+  for (const SynapseTypeSpec& each : model.synapse_types) draft.synapse_types.add(each.name);
   for (const Population& each : model.populations) {
     draft.populations.add(each.name);
     Population& outline = draft.model.populations.emplace_back();

@@ -128,7 +128,7 @@ class Engine::Impl final : public Replayer {
   /// journal/slices-on-a-slow-network.md and learning-rules.md have the measured ratios.
   std::optional<Duration> replay_time() const override {
     const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
-    return has_declared_rule ? stats().deliver * 2 : stats().deliver * 3 / 4;
+    return has_declared_rule ? stats().deliver * 5 / 4 : stats().deliver * 3 / 4;
   }
   bool has_slices() const override { return true; }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
@@ -165,6 +165,7 @@ class Engine::Impl final : public Replayer {
         const Stopwatch sampling(sample_time_);
         weight_samplers_.sample(last, *neurons_.history());
       }
+      collect_weight_events({interval.first, last});
       if (last == interval.last) return tally;
       interval.first = last + 1;
     }
@@ -200,6 +201,7 @@ class Engine::Impl final : public Replayer {
       undelivered_ = true;
       deliver_all();
       end_step(steps.last);
+      collect_weight_events(steps);
       if (steps.last == interval.last) return tally;
       interval.first = steps.last + 1;
     }
@@ -212,8 +214,9 @@ class Engine::Impl final : public Replayer {
     edit();
     changed_ = true;
     records_all_ = records_all();
+    records_weights_ = has_weight_recorder(model_.recorders);
     neurons_.renew(workers_, renewal);
-    if (!renewal.synapse_types && !renewal.tau_minus) return;
+    if (!renewal.synapse_types && !renewal.tau_minus && !renewal.recorders) return;
     for (const auto& deliverer : deliverers_) earlier_digest_ += deliverer->digest();
     make_deliverers();
   }
@@ -238,6 +241,7 @@ class Engine::Impl final : public Replayer {
   }
 
   bool take_portion(std::vector<Sample>& into) {
+    move_to_samples(weight_events_, into);
     if (!neurons_.samples().has_more()) return false;
     const Stopwatch stopwatch(advance_time_), sampling(sample_time_);
     neurons_.samples().take(into);
@@ -312,6 +316,20 @@ class Engine::Impl final : public Replayer {
     });
   }
 
+  /// An interval's samples are due at its end, so no delivery may wait while a weight_recorder is open.
+  void collect_weight_events(Interval steps) {
+    const auto is_open = [&](const Recorder& each) {
+      return std::holds_alternative<WeightRecorder>(each.model) &&
+             each.next_sample(steps.first) <= steps.last;
+    };
+    if (!records_weights_ || std::ranges::none_of(model_.recorders, is_open)) return;
+    deliver_all();
+    for (const auto& deliverer : deliverers_) {
+      std::ranges::copy(deliverer->weight_events(), std::back_inserter(weight_events_));
+      deliverer->weight_events().clear();
+    }
+  }
+
   /// What happens to the learning synapses between this step's spikes and the next's.
   void end_step(Step step) {
     if (!learns() || next_stop(model_, step) != step) return;
@@ -345,6 +363,7 @@ class Engine::Impl final : public Replayer {
     });
     input_.restart_at(step);
     normalizing_.forget();
+    weight_events_.clear();
     network_.follow_schedules(step + 1);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
@@ -490,6 +509,8 @@ class Engine::Impl final : public Replayer {
   bool audit_;
   std::function<void()> on_overflow_;
   bool records_all_ = records_all();
+  bool records_weights_ = has_weight_recorder(model_.recorders);
+  std::vector<WeightEvent> weight_events_;  // until they are taken
   Network network_;
   PortInputs input_;
   Neurons neurons_;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -28,6 +29,15 @@ struct WeightSampler {
   SynapseType type = 0;
 };
 
+/// Records each spike that passes a plastic synapse of one type onto the neurons, with the weight that it
+/// delivers. Each such *event* is two samples of its target, in the step of the spike: the number of the
+/// sender, and then the weight. A target's events of one step go by sender, and then by weight.
+struct WeightRecorder {
+  static constexpr std::string_view name = "weight_recorder";
+  SynapseType type = 0;
+  NeuronSet senders = {};
+};
+
 struct Recorder {
   /// The first step from `step` on in which it samples. Past max_step if there is none.
   std::uint64_t next_sample(std::uint64_t step) const {
@@ -41,12 +51,17 @@ struct Recorder {
   /// Sample::recorder. It follows from the name and from what an index means, so that a branch keeps its
   /// origin's samples exactly where they mean the same.
   std::uint32_t id = 0;
-  std::variant<Multimeter, WeightSampler> model;
-  std::size_t population = 0;
+  std::variant<Multimeter, WeightSampler, WeightRecorder> model;
+  std::size_t population = 0;  ///< But a WeightRecorder's neurons may be of several.
   NeuronSet neurons;
   Step interval = 1;
   Step start = 0;
   Step stop = max_step;
 };
+
+inline bool has_weight_recorder(std::span<const Recorder> recorders) {
+  return std::ranges::any_of(
+      recorders, [](const Recorder& each) { return std::holds_alternative<WeightRecorder>(each.model); });
+}
 
 }  // namespace spikemux::sim

@@ -106,6 +106,7 @@ class PanelMaker {
 std::vector<CurvePanel> measure_curves(const Selection& selection, const PlottedActivity& activity) {
   std::vector<CurvePanel> panels;
   for (const Recorder& recorder : selection.model().recorders) {
+    if (std::holds_alternative<WeightRecorder>(recorder.model)) continue;  // Its events form no curves.
     const std::vector<std::string_view> names = value_names(recorder);
     const auto* meter = std::get_if<Multimeter>(&recorder.model);
     const std::vector<Sample> drawn =

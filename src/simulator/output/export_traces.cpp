@@ -14,7 +14,7 @@ namespace {
 
 Columns columns_of(const SampleTable& table) {
   Columns columns = {{"id"}, {"time_ms"}};
-  if (table.has_synapses()) columns.ids = {"source", "target"};
+  if (table.has_synapses() || table.has_events()) columns.ids = {"source", "target"};
   columns.reals.insert(columns.reals.end(), table.names().begin(), table.names().end());
   return columns;
 }
@@ -25,7 +25,7 @@ class TextRows {
       : out_(out), is_csv_(format == TraceFormat::csv) {
     if (is_csv_) {
       out.write(columns_of(table).csv_header());
-    } else if (table.has_synapses()) {
+    } else if (table.has_synapses() || table.has_events()) {
       out.write(fmt::format("{}\tweights\ttargets\n", nest_header));
     } else {
       out.write(fmt::format("{}\t{}\n", nest_header, fmt::join(table.names(), "\t")));
@@ -95,6 +95,11 @@ void write_synapses(SampleTable& table, TimeScale time, NeuronIds id, Rows& rows
   for (auto portion = table.next(); !portion.empty();) {
     const Step step = portion.front().step;
     for (; !portion.empty() && portion.front().step == step; portion = table.next()) {
+      if (table.has_events()) {
+        for (; portion.size() >= 2; portion = portion.subspan(2))
+          order.add({static_cast<SourceId>(portion[0].value), portion[0].source, portion[1].value});
+        continue;
+      }
       const std::vector<SourceId> sources = table.sources_of(portion);
       for (std::size_t i = 0; i < portion.size(); ++i)
         order.add({sources[i], portion[i].source, portion[i].value});
@@ -109,7 +114,8 @@ void write_synapses(SampleTable& table, TimeScale time, NeuronIds id, Rows& rows
 template <class Rows>
 void write_rows(SampleTable& table, const Selection& selection, Rows rows) {
   const NeuronIds id(selection.model());
-  (table.has_synapses() ? write_synapses<Rows> : write_neurons<Rows>)(table, selection.time(), id, rows);
+  (table.has_synapses() || table.has_events() ? write_synapses<Rows>
+                                              : write_neurons<Rows>)(table, selection.time(), id, rows);
 }
 
 }  // namespace
@@ -119,6 +125,8 @@ Step export_traces(const RunFolder& run, const std::string& recorder, TraceForma
   const Selection selection(run, filter);
   SampleTable table(selection, recorder_named(selection.model(), recorder));
   if (format == TraceFormat::sonata) {
+    if (table.has_events())
+      throw InputError("a SONATA report needs samples at fixed times, which a weight_recorder lacks");
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {
     OutputStream out(output);

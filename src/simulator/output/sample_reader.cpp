@@ -19,7 +19,7 @@ std::vector<std::string_view> value_names(const Recorder& recorder) {
   std::visit(Cases{[&](const Multimeter& meter) {
                      for (const Recordable* recordable : meter.recordables) names.push_back(recordable->name);
                    },
-                   [&](const WeightSampler& /*sampler*/) { names.emplace_back("weight"); }},
+                   [&](const auto& /*of_weights*/) { names.emplace_back("weight"); }},
              recorder.model);
   return names;
 }

@@ -13,6 +13,8 @@ class SampleTable {
   SampleTable(const Selection& selection, const Recorder& recorder);
 
   bool has_synapses() const { return std::holds_alternative<WeightSampler>(recorder_.model); }
+  /// Then its samples come in pairs: see WeightRecorder.
+  bool has_events() const { return std::holds_alternative<WeightRecorder>(recorder_.model); }
   const Recorder& recorder() const { return recorder_; }
   std::span<const std::string_view> names() const { return names_; }
 

@@ -32,10 +32,10 @@ std::span<const Spike> Network::advance(Step step) {
   return fired_;
 }
 
-void Network::deliver(std::span<const Spike> spikes) {
+void Network::deliver(std::span<const Spike> spikes, std::vector<WeightEvent>* recorded) {
   for (const Spike spike : spikes) {
     pass_until(spike.step - 1);
-    if (adjacency_.has_synapses(spike.source)) deliver(spike);
+    if (adjacency_.has_synapses(spike.source)) deliver(spike, recorded);
   }
 }
 
@@ -119,7 +119,7 @@ void Network::normalize(SynapseType type) {
   });
 }
 
-void Network::deliver(Spike spike) {
+void Network::deliver(Spike spike, std::vector<WeightEvent>* recorded) {
   SynapseState* state = adjacency_.states_of(spike.source);
   const std::span<const Synapse> synapses = adjacency_.synapses_of(spike.source);
   for (std::size_t i = 0; i < synapses.size(); ++i) {
@@ -131,6 +131,13 @@ void Network::deliver(Spike spike) {
     const auto [rounded, weight] = has_state(model_, grid_, synapse.type)
                                        ? transmit(synapse, spike.step, *state++)
                                        : Weight{synapse.weight, synapse.weight};
+    for (const Recorder& recorder :
+         std::span(model_.recorders).first(recorded != nullptr ? model_.recorders.size() : 0)) {
+      const SourceId target = subset_[synapse.target];
+      if (!records(recorder, synapse.type, spike) || !recorder.neurons.contains(target)) continue;
+      recorded->push_back({spike.step, recorder.id, target, spike.source,
+                           learns(model_.synapse_types[synapse.type]) ? state[-1].weight : rounded});
+    }
     if (is_parrot_[synapse.target]) {
       pending_.add_spike(spike.step + synapse.delay - now_, synapse.target);
     } else {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "simulator/changes/weight_edit.hpp"
+#include "simulator/dynamics/learning/weight_events.hpp"
 #include "simulator/reference/adjacency.hpp"
 #include "simulator/reference/earlier_input.hpp"
 #include "simulator/reference/neurons.hpp"
@@ -23,7 +24,7 @@ class Network {
   /// After each advance(), with all of the model's spikes of that step.
   void modulate(std::span<const Spike> spikes);
   /// Spikes of that step or of earlier ones, of any of the model's neurons. None may be due by now.
-  void deliver(std::span<const Spike> spikes);
+  void deliver(std::span<const Spike> spikes, std::vector<WeightEvent>* recorded = nullptr);
   /// All spikes up to that step have been delivered. Makes the rounds of normalization that are due.
   void pass_until(Step step);
 
@@ -51,7 +52,7 @@ class Network {
   };
 
   EarlierInput take_pending_input(std::span<const Spike> recent);
-  void deliver(Spike spike);
+  void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);
   /// Takes the type's synapses to the step that has passed, and their weights on to `weights_step`.
   void catch_up(SynapseType type, Modulation& modulation, Step weights_step);

@@ -36,6 +36,7 @@ std::span<const Sample> Recorders::sample(Step step) {
   samples_.clear();
   for (std::size_t position = 0; position < model_.recorders.size(); ++position) {
     const Recorder& recorder = model_.recorders[position];
+    if (std::holds_alternative<WeightRecorder>(recorder.model)) continue;
     if (step % recorder.interval != 0 || step <= recorder.start || step > recorder.stop) continue;
     for (std::size_t nth = 0; nth < recorder.neurons.size(); ++nth) {
       const SourceId neuron = recorder.neurons[nth];
@@ -45,6 +46,7 @@ std::span<const Sample> Recorders::sample(Step step) {
                          for (const Recordable* what : meter.recordables)
                            add(network_.neurons().read(neuron, *what));
                        },
+                       [](const WeightRecorder& /*left_to_the_network*/) {},
                        [&](const WeightSampler& /*sampler*/) {
                          for (const auto& [synapse, state] : weights_[position][nth])
                            add(network_.present_weight(*synapse, *state));

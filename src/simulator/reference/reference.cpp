@@ -24,12 +24,13 @@ class Course {
     network().modulate(fired);
     held_.insert(held_.end(), fired.begin(), fired.end());
     if (step <= goal_.passed) pass_held(step);
-    recorded_.clear();
-    std::ranges::copy_if(fired, std::back_inserter(recorded_),
+    Unrecorded& own = unrecorded_.emplace_back(Unrecorded{step});
+    std::ranges::copy_if(fired, std::back_inserter(own.spikes),
                          [&](Spike spike) { return is_recorded(model_, spike.source); });
-    record(step, recorded_, recorders_->sample(step));
+    std::ranges::copy(recorders_->sample(step), std::back_inserter(own.samples));
     if (step == goal_.last) follow_log();
     if (step <= goal_.passed || step == model_.last_step) pass_held(step);
+    if (held_.empty()) hand_over(record);
   }
 
  private:
@@ -43,12 +44,30 @@ class Course {
     reference::Network network;
   };
 
+  /// A step's samples are whole once its spikes have passed.
+  struct Unrecorded {
+    Step step;
+    std::vector<Spike> spikes = {};
+    std::vector<Sample> samples = {};
+  };
+
+  void hand_over(const RecordStep& record) {
+    std::vector<Sample> late;
+    move_to_samples(events_, late);
+    for (const Sample& each : late) unrecorded_[each.step - unrecorded_.front().step].samples.push_back(each);
+    for (Unrecorded& each : unrecorded_) {
+      if (!late.empty()) std::sort(each.samples.begin(), each.samples.end());
+      record(each.step, each.spikes, each.samples);
+    }
+    unrecorded_.clear();
+  }
+
   void make_recorders() {
     recorders_ = std::make_unique<reference::Recorders>(model_, built_->grid, network());
   }
 
   void pass_held(Step now) {
-    network().deliver(held_);
+    network().deliver(held_, has_weight_recorder(model_.recorders) ? &events_ : nullptr);
     network().pass_until(now);
     if (!goal_.is_release()) {
       const Step arrived = now - std::min(now, network().adjacency().max_delay());
@@ -96,7 +115,8 @@ class Course {
   Advance goal_;
   std::vector<Spike> held_;
   std::vector<Spike> recent_;  // passed, and perhaps still on their way
-  std::vector<Spike> recorded_;
+  std::vector<Unrecorded> unrecorded_;
+  std::vector<WeightEvent> events_;
 };
 
 }  // namespace

@@ -30,6 +30,7 @@ class Deliverer final : public RowReader {
   /// Forgets the late rows and the digest.
   void clear();
 
+  std::vector<WeightEvent>& weight_events() { return transmitter_.events(); }
   /// The audit's, of all that has been read.
   Digest digest() const { return transmitter_.digest(); }
 

@@ -25,8 +25,11 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
       audit_(audit),
       deliver_(std::move(deliver)),
       traces_(network.model().step_ms) {
+  for (const Recorder& each : network.model().recorders) {
+    if (std::holds_alternative<WeightRecorder>(each.model)) recorders_.push_back(&each);
+  }
   if (history != nullptr) {
-    learner_.emplace(network, worker, *history, audit,
+    learner_.emplace(network, worker, *history, audit || !recorders_.empty(),
                      [this](SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) {
                        pass_on(type, rows, {}, batch);
                      });
@@ -73,6 +76,7 @@ void Transmitter::finish() {
 
 void Transmitter::clear() {
   digest_ = 0;
+  events_.clear();
   if (learner_) learner_->clear();
 }
 
@@ -80,6 +84,7 @@ void Transmitter::pass_on(SynapseType type, std::span<const RowSpike> rows, std:
                           DeliveryBatch& batch) {
   SynapseStore& store = network_.stores()[type];
   if (audit_) audit(type, rows, batch);
+  if (!recorders_.empty() && has_trace(store.type())) record(type, rows, batch);
   if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch);
   if (!store.doubles().empty()) find_doubles(network_.grid(), store, rows, releases, batch);
   deliver_(type, batch);
@@ -106,6 +111,24 @@ void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const 
     }
   }
   digest_ += sum;
+}
+
+void Transmitter::record(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {
+  const std::span<const SourceId> neurons = network_.share().neurons();
+  SynapseStore& store = network_.stores()[type];
+  for (const Recorder* recorder : recorders_) {
+    for (std::size_t end = 0; const RowSpike& row : rows) {
+      const std::size_t first = std::exchange(end, end + row.count);
+      if (!records(*recorder, network_.row_types().model_type(type), {row.step, row.source})) continue;
+      for (std::size_t i = first; i < end; ++i) {
+        const SourceId target = neurons[batch.positions[i]];
+        if (!recorder->neurons.contains(target)) continue;
+        const double weight =
+            learns(store.type()) ? store.learned(row.first)[i - first].value : batch.weights[i];
+        events_.push_back({row.step, recorder->id, target, row.source, weight});
+      }
+    }
+  }
 }
 
 void Transmitter::count_for_parrots(DeliveryBatch& batch) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/dynamics/learning/weight_events.hpp"
 #include "simulator/engine/delivery/learner.hpp"
 
 namespace spikemux::sim {
@@ -26,6 +27,8 @@ class Transmitter {
 
   /// The audit's digest of the deliveries since clear().
   Digest digest() const { return digest_; }
+  /// What the weight_recorders have seen. The caller empties it.
+  std::vector<WeightEvent>& events() { return events_; }
   /// Also forgets what finish() would pass.
   void clear();
 
@@ -34,6 +37,7 @@ class Transmitter {
                DeliveryBatch& batch);
   std::span<const Arrival> pass_traces(SynapseStore& store, std::span<const RowSpike> rows);
   void audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
+  void record(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
   void count_for_parrots(DeliveryBatch& batch);
 
   Network& network_;
@@ -41,6 +45,8 @@ class Transmitter {
   bool audit_;
   Deliver deliver_;
   Digest digest_ = 0;
+  std::vector<const Recorder*> recorders_;  // of weights
+  std::vector<WeightEvent> events_;
   std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;
   TraceBatch traces_;

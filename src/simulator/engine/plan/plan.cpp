@@ -282,7 +282,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const double while_running =
       result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +
-      sample_bytes(model, parts) + workers * weight_list_bytes(census.learning / workers) +
+      sample_bytes(model, parts, rate_hz) + workers * weight_list_bytes(census.learning / workers) +
       static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
       (census.learning > 0 ? workers * learner_bytes : 0) +
       largest_learning_indegree(model) * saved_list_bytes +

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "simulator/dynamics/groups/sample_store.hpp"
+#include "simulator/dynamics/learning/weight_events.hpp"
 #include "simulator/synapses/list.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -50,7 +51,8 @@ double samples_in_a_frame(const Model& model, const Recorder& recorder) {
   const auto of_sampler = [&](const WeightSampler& sampler) {
     return learning_synapses_onto(model, sampler.type, recorder.neurons);
   };
-  return std::visit(Cases{of_meter, of_sampler}, recorder.model);
+  return std::visit(Cases{of_meter, of_sampler, [](const WeightRecorder& /*has_no_frames*/) { return 0.0; }},
+                    recorder.model);
 }
 
 /// Each further neuron is stated by its distance from the one before, in bytes of seven bits.
@@ -62,8 +64,10 @@ double packed_frame_bytes(const Model& model, const Recorder& recorder) {
   return frame_key_bytes + samples * packed_sample_bytes + longer_distances;
 }
 
-double packed_bytes_of_all_samples(const Model& model) {
+double packed_bytes_of_all_samples(const Model& model, double rate_hz) {
   double bytes = 0;
+  for (const Projection& each : model.projections)
+    bytes += predict_event_samples(model, each, rate_hz) * packed_sample_bytes;
   for (const Recorder& recorder : model.recorders) {
     const Step last = std::min(recorder.stop, model.last_step);
     const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
@@ -80,10 +84,10 @@ double record_bytes(const Model& model, double rate_hz) {
 
 double stored_record_bytes(const Model& model, double rate_hz) {
   const double spikes = recorded_neurons(model) * rate_hz * model.last_step * model.step_ms / 1000;
-  return spikes * stored_spike_bytes + packed_bytes_of_all_samples(model);
+  return spikes * stored_spike_bytes + packed_bytes_of_all_samples(model, rate_hz);
 }
 
-double sample_bytes(const Model& model, double parts) {
+double sample_bytes(const Model& model, double parts, double rate_hz) {
   double fixed = 0, in_a_batch = 0;
   for (const Recorder& recorder : model.recorders) {
     const auto neurons = static_cast<double>(recorder.neurons.size()) / parts;
@@ -94,7 +98,7 @@ double sample_bytes(const Model& model, double parts) {
     in_a_batch +=
         frame * SampleFrames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
   }
-  const double all_packed = packed_bytes_of_all_samples(model) / parts;
+  const double all_packed = packed_bytes_of_all_samples(model, rate_hz) / parts;
   return fixed + std::min(all_packed, sample_backlog_bytes + 2 * in_a_batch * packed_sample_bytes) +
          (parts > 1 ? std::min(all_packed * parts, sample_round_bytes) : 0);
 }

@@ -12,6 +12,6 @@ double record_bytes(const Model& model, double rate_hz);
 double stored_record_bytes(const Model& model, double rate_hz);
 
 /// In a process that has one of so many `parts` of the neurons, if the disk falls behind.
-double sample_bytes(const Model& model, double parts);
+double sample_bytes(const Model& model, double parts, double rate_hz);
 
 }  // namespace spikemux::sim

@@ -130,7 +130,7 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& 
       std::vector<SampledEnds> ends = found.ends_by_place();
       samplers_.push_back({&recorder, frames, std::move(found.weights), std::move(ends)});
     };
-    std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
+    std::visit(Cases{add, [](const auto& /*left_to_the_neurons_or_the_deliveries*/) {}}, recorder.model);
   }
 }
 

@@ -148,6 +148,8 @@ class Digester {
     (*this)(r.id, r.neurons.size());
     for (std::size_t nth = 0; nth < r.neurons.size(); ++nth) add(r.neurons[nth]);
     (*this)(r.interval, r.start, r.stop);
+    if (const auto* events = std::get_if<WeightRecorder>(&r.model))
+      (*this)(events->senders.range, events->senders.listed);
   }
 
   Digest digest_ = 0;

@@ -42,12 +42,33 @@ std::string read_into(WeightSampler& sampler, const Table& table, const ModelDra
   return std::to_string(sampler.type);
 }
 
+Names keys_of(const WeightRecorder& /*recorder*/) { return {"synapse_type", "senders", "targets"}; }
+
+NeuronSet read_end(const std::optional<Field>& field, const ModelDraft& draft) {
+  if (!field) return {{0, static_cast<std::uint32_t>(draft.model.neurons())}};
+  const Members members = read_members(*field, draft);
+  NeuronSet set = {members.range()};
+  for (std::uint32_t nth = 0; members.size() < set.range.size && nth < members.size(); ++nth)
+    set.listed.push_back(members[nth]);
+  return set;
+}
+
+std::string read_into(WeightRecorder& recorder, const Table& table, const ModelDraft& draft,
+                      NeuronShape /*shape*/) {
+  const Field type = table.get("synapse_type");
+  recorder.type = draft.synapse_types.position_of(type);
+  if (!has_trace(draft.model.synapse_types[recorder.type]))
+    type.refuse("a weight_recorder needs a plastic synapse type; for static weights, use `spikemux weights`");
+  recorder.senders = read_end(table.find("senders"), draft);
+  return std::to_string(recorder.type);
+}
+
 template <class... Models>
 std::vector<Named<RecorderModel>> named(const std::variant<Models...>& /*any*/) {
   return {{Models::name, Models()}...};
 }
 
-void read_times(const Table& table, Recorder& recorder, double step_ms) {
+void read_interval(const Table& table, Recorder& recorder, double step_ms) {
   const auto interval = table.find("interval");
   const double default_steps = 1000 / in_microseconds(step_ms);
   if (!interval && default_steps != std::floor(default_steps))
@@ -55,7 +76,6 @@ void read_times(const Table& table, Recorder& recorder, double step_ms) {
         fmt::format("the default interval of 1 ms is no multiple of the step of {} ms; give one", step_ms));
   recorder.interval = interval ? read_time(*interval, step_ms) : static_cast<Step>(default_steps);
   if (interval && recorder.interval == 0) interval->must_be("above 0");
-  std::tie(recorder.start, recorder.stop) = read_window(table, step_ms);
 }
 
 Recorder read_recorder(const Table& table, const ModelDraft& draft) {
@@ -64,14 +84,17 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   table.allow_only(keys_of_recorder(table.get("model").text()));
 
   recorder.name = table.get("name").text();
-  recorder.population = draft.populations.position_of(table.get("target"));
+  const bool has_events = std::holds_alternative<WeightRecorder>(recorder.model);
+  if (!has_events) recorder.population = draft.populations.position_of(table.get("target"));
   const Population& population = draft.model.populations[recorder.population];
-  recorder.neurons = read_neuron_set(table.find("neurons"), population);
+  recorder.neurons = has_events ? read_end(table.find("targets"), draft)
+                                : read_neuron_set(table.find("neurons"), population);
   if (recorder.neurons.size() == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
   const std::string meaning = std::visit(
       [&](auto& model) { return read_into(model, table, draft, population.shape()); }, recorder.model);
   recorder.id = sample_key(recorder.name, table.get("model").text(), meaning);
-  read_times(table, recorder, draft.model.step_ms);
+  if (!has_events) read_interval(table, recorder, draft.model.step_ms);
+  std::tie(recorder.start, recorder.stop) = read_window(table, draft.model.step_ms);
   return recorder;
 }
 
@@ -86,7 +109,9 @@ Names keys_of_recorder(std::string_view model) {
     std::ranges::copy(std::visit([](const auto& own) { return keys_of(own); }, each),
                       std::back_inserter(keys));
   }
-  keys.insert(keys.end(), {"name", "model", "target", "neurons", "interval", "start", "stop"});
+  keys.insert(keys.end(), {"name", "model"});
+  if (model != WeightRecorder::name) keys.insert(keys.end(), {"target", "neurons", "interval"});
+  keys.insert(keys.end(), {"start", "stop"});
   return keys;
 }
 

@@ -1,0 +1,55 @@
+"""A script's weight_recorders: their sections, and their events in NEST's order."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..nest_rules.sections import window
+from .arrivals import Arrivals
+from .devices import Devices
+from .errors import unsupported
+from .neurons import Neurons
+from .nodes import Nodes
+from .recording import Events, in_slices
+from .wiring import Wiring
+
+ENDS = ("senders", "targets")
+
+
+def sections_of_weight_recorders(wiring: Wiring, nodes: Nodes) -> Iterator[tuple[int, Table]]:
+    """One for each recorded synapse type, with its recorder's node. They have the script's ids."""
+    for name, parts in wiring.parts.items():
+        if (node := parts[0].link.synapse.weight_recorder) is None:
+            continue
+        recorders = nodes.creation_of(node)
+        assert isinstance(recorders, Devices)
+        values = recorders.values_of(node)
+        if values["record_to"] != "memory":
+            raise unsupported("a weight_recorder that does not record to memory")
+        ends = {key: _neurons_among(values[key], nodes) for key in ENDS if len(values[key]) > 0}
+        if all(map(len, ends.values())):
+            keys = {"name": f"weights_{node}_{name}", "model": "weight_recorder", "synapse_type": name}
+            yield node, keys | ends | window(values)
+
+
+def _neurons_among(given: Any, nodes: Nodes) -> NDArray[Any]:
+    ids = np.unique(given).astype(np.int32)
+    parts = [ids[part] for each, part in nodes.group(ids) if isinstance(each, Neurons)]
+    return np.sort(np.concatenate([ids[:0], *parts]))
+
+
+def weight_events(
+    names: list[str], record: Arrivals, first_step: int, last_step: int, nodes: Nodes, slice_steps: int
+) -> Events:
+    """Of one recorder's sections."""
+    pairs = np.concatenate([record.pairs(name, first_step, last_step) for name in names])
+    events = {
+        "senders": nodes.nest_ids(pairs[:, 0]["value"].astype(int) + 1),
+        "steps": pairs[:, 0]["step"].astype(int),
+        "targets": nodes.nest_ids(pairs[:, 0]["neuron"].astype(int) + 1),
+        "weights": pairs[:, 1]["value"],
+    }
+    return in_slices(events, events["senders"], slice_steps)

@@ -1,0 +1,32 @@
+// What a WeightRecorder sees, and how that becomes samples.
+#pragma once
+
+#include <vector>
+
+#include "simulator/model/model.hpp"
+#include "spikemux/sample.hpp"
+
+namespace spikemux::sim {
+
+struct WeightEvent {
+  Step step = 0;
+  std::uint32_t recorder = 0;
+  SourceId target = 0;
+  SourceId sender = 0;
+  double weight = 0;
+};
+
+/// Whether it is a WeightRecorder that records this spike's passage through synapses of the type.
+inline bool records(const Recorder& recorder, SynapseType type, Spike spike) {
+  const auto* own = std::get_if<WeightRecorder>(&recorder.model);
+  return own != nullptr && own->type == type && recorder.start < spike.step && spike.step <= recorder.stop &&
+         own->senders.contains(spike.source);
+}
+
+/// Empties `events`, which must have all of their steps and targets. Their samples ascend.
+void move_to_samples(std::vector<WeightEvent>& events, std::vector<Sample>& samples);
+
+/// The samples that all WeightRecorders take of a projection's run, if its sources fire at that rate.
+double predict_event_samples(const Model& model, const Projection& projection, double rate_hz);
+
+}  // namespace spikemux::sim
