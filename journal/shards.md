@@ -43,6 +43,8 @@ Lists shorter than eight keep the opposite place. Whole checkpoints and the reco
 **A copy does not lie where its shard is adopted.** That would take a file for each holder in every link. With an even load, w holders can adopt only w/7 of the lost share, or w/63. So it would save 0.3 S of 2.86 S on eight machines, and 0.05 S on 64.
 The wanted 2.5 S need a scatter over the whole other half, at the risk of the last row. The busiest link sets the time, and that sends less than S either way.
 
+**Named racks** count as one host each. That needed no new rule, and it also serves racks that are interleaved, or larger than half of the list. The halves are then those of the list of racks.
+
 ## Shares
 
 | Change | Why |

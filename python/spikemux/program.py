@@ -39,6 +39,7 @@ SWITCHES = {
     "checkpoint_every": {False: "never"},
     "disk_budget": {False: "none"},
     "evict_after": {False: "never"},
+    "racks": {False: "none"},
     "trace": {False: "off"},
 }
 # ... and these cannot be turned off.

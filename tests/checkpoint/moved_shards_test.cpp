@@ -17,7 +17,7 @@ class MovedShards : public StoredRuns {
     };
   }
 
-  void place(std::vector<Rank> owners) {
+  void place(const std::vector<Rank>& owners) {
     placement_for = [this, owners](Rank processes) {
       return Placement::of_shards(model.sources, processes, 1, owners);
     };

@@ -30,3 +30,15 @@ def test_survivors_keep_their_table_and_a_damaged_one_costs_nothing(lab: Lab) ->
     for file in files:
         file.write_bytes(b"damaged")
     left.finish()
+
+
+def test_named_racks_hold_no_part_twice_and_must_fit_the_list(lab: Lab) -> None:
+    # Without the names, the copies of slices would lie on the opposite machine, which is in the same rack.
+    slices = ("--checkpoint-every", 30, "--weights-every", "4checkpoints")
+    cluster = Cluster(lab, 4).run_until(300, *slices, "--racks", "a,b,a,b")
+    left = cluster.only([0, 2])
+    refused = [left.resume(machine, "--duration", 330) for machine in left.all]
+    assert [run.end() for run in refused] == [2, 2]
+    assert "named for 4 machines" in "".join(run.log for run in refused)
+    left.finish("--racks", "none", at_least=3000)
+    assert "names with commas" in lab.call("resume", "run", "--racks", "a,,b", expect=2).stderr

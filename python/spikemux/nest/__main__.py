@@ -34,6 +34,7 @@ RUN_OPTIONS = (
     "timeout",
     "evict-after",
     "witness",
+    "racks",
     "checkpoint-every",
     "disk-budget",
 )

@@ -55,7 +55,7 @@ std::map<Rank, Bytes> list_for_examiners(const Context& context, const SearchPat
 std::vector<PartFile> deal_files(const Context& context, std::map<Rank, Bytes> by_rank) {
   std::vector<Parcel> lists;
   lists.reserve(by_rank.size());
-  for (auto& [rank, bytes] : by_rank) lists.push_back({rank, std::move(bytes)});
+  for (auto& list : by_rank) lists.push_back({list.first, std::move(list.second)});
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {

@@ -161,11 +161,11 @@ std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfe
   Obstacles obstacles;
   send_parts(context, std::move(shipments), [&](const auto& step) { obstacles.attempt(step); });
   std::vector<Machine> barred = obstacles.sites(context);
-  for (auto& [link, parts, transfers] : links) {
-    std::erase_if(transfers, [&](const Transfer& each) {
+  for (LinkTransfers& offered : links) {
+    std::erase_if(offered.transfers, [&](const Transfer& each) {
       return std::ranges::count(barred, context.sites.of(each.to)) > 0;
     });
-    note_transfers(context, folder_of(link), *parts, transfers);
+    note_transfers(context, folder_of(offered.link), *offered.parts, offered.transfers);
   }
   return barred;
 }

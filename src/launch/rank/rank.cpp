@@ -113,6 +113,7 @@ class RankRun {
                        job_.witness,
                        job_.manifest.run};
     options.left_out = job_.evicted;
+    options.racks = job_.settings.racks;
     options.witness.accepts_missing_disks = consent.missing_disks;
     options.witness.accepts_new_witness = consent.new_witness;
     options.witness.key = job_.manifest.witness_key;

@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 17> specs{{
+constexpr std::array<OptionSpec, 18> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -36,6 +36,8 @@ constexpr std::array<OptionSpec, 17> specs{{
      "by-block gives each block of consecutive neurons its own synapses"},
     {"shares", "auto|equal|A,B,...", "auto",
      "Each process's share of the neurons; auto follows the machines' speeds"},
+    {"racks", "none|A,B,...", "none",
+     "Each machine's rack, in the order of the list; no rack gets all copies of anything"},
     {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
     {"witness", "DIR|etcd://...|auto", "auto",
      "Where to note what is saved, outside the machines; auto takes a folder that all of them share"},
@@ -123,6 +125,16 @@ class Value {
     return std::chrono::duration_cast<Duration>(span);
   }
 
+  std::vector<std::string> names(std::string_view expected) const {
+    std::vector<std::string> all;
+    std::istringstream list(text(expected) + ',');
+    for (std::string item; std::getline(list, item, ',');) {
+      if (item.empty()) refuse(expected);
+      all.push_back(item);
+    }
+    return all;
+  }
+
   std::vector<double> positive_numbers(std::string_view expected) const {
     std::vector<double> numbers;
     std::istringstream list(text_ + ',');
@@ -186,6 +198,7 @@ Settings settings_from(const Options& options) {
         every.number("auto, checkpoint, 1checkpoints to 64checkpoints, or a positive time in ms", 1e-9);
   }
   if (!value("disk-budget").is("none")) settings.disk_budget = value("disk-budget").bytes();
+  if (!value("racks").is("none")) settings.racks = value("racks").names("none, or names with commas between");
   settings.balances = value("shares").is("auto");
   if (!settings.balances && !value("shares").is("equal")) {
     settings.engine.shares =

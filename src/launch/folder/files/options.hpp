@@ -38,6 +38,7 @@ struct Settings {
   double weights_every_ms = 0;  ///< 0 if the run chooses.
   int checkpoints_per_cycle = 0;
   std::optional<std::uint64_t> disk_budget;
+  std::vector<std::string> racks;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
   std::string witness;  ///< Empty unless the user has named one.

@@ -1,6 +1,7 @@
 #include "launch/start/launcher/launcher.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -135,6 +136,12 @@ class Launcher {
     if (const auto shares = shorter.options.find("shares");
         shares != shorter.options.end() && shares->second != "equal" && shares->second != "auto")
       shorter.options.erase(shares);  // Numbers are for the longer list.
+    if (const std::vector<std::string>& racks = session_.job().settings.racks;
+        racks.size() == list_.count()) {
+      std::vector<std::string> kept;
+      for (const Machine machine : rest) kept.push_back(racks[machine]);
+      shorter.options["racks"] = fmt::to_string(fmt::join(kept, ","));
+    }
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
     // Both sides of a cut print such a command, so it must not give the user's word by itself.
