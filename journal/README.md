@@ -136,6 +136,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [weights-in-slices](weights-in-slices.md) | Each checkpoint stores a few slices of the learned weights. | In part: [slices-on-a-slow-network](slices-on-a-slow-network.md) |
 | [slices-on-a-slow-network](slices-on-a-slow-network.md) | The slices take the longest cycle whose recovery fits 120 s. | |
 | [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |
+| [a-record-of-any-age](a-record-of-any-age.md) | A recovery leaves the record unread, its copies are spread over all disks, and readers decode on all cores. | |
 | [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
 
 ## A run's folder

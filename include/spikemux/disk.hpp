@@ -42,6 +42,8 @@ class File {
   virtual void write(std::uint64_t offset, ByteView bytes) = 0;
   /// Lets the disk begin on what was written, so that sync() has less to wait for. Never fails.
   virtual void begin_sync() {}
+  /// Lets the next read come from the disk itself, if it can. Never fails.
+  virtual void drop_from_cache() {}
   /// Makes the content durable. The file's name needs Disk::sync_folder.
   virtual void sync() = 0;
 };

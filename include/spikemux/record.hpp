@@ -66,8 +66,8 @@ Step verify_record(Disk& disk, const Path& folder);
 /// How far a run has come, as far as one machine's folder knows. A power loss takes neither step back; only a
 /// recovery that finds files lost does.
 struct StoredSteps {
-  Step saved = 0;             ///< The last saved step, or 0.
-  Step recorded = 0;          ///< The folder must hold the record up to here. At most three disks hold any.
+  Step saved = 0;     ///< The last saved step, or 0.
+  Step recorded = 0;  ///< The folder must hold the record up to here. It is 0 on all but three disks at most.
   bool ended = false;         ///< The run finished, or stopped on request.
   Digest label = 0;           ///< From RunOptions, or 0 if it is not known.
   std::uint64_t id = 0;       ///< Likewise.

@@ -13,6 +13,7 @@
 #include "spikemux/disk.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/record_policy.hpp"
 #include "spikemux/replay.hpp"
 #include "spikemux/sample.hpp"
 #include "spikemux/witness.hpp"
@@ -199,6 +200,7 @@ struct RunOptions {
   /// Empty, or the name of each machine's rack, also of those that are left out. Alike on all processes.
   /// No rack then has all copies of anything.
   std::vector<std::string> racks = {};
+  RecordPolicy record = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -48,6 +48,8 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"trust in the first machine", options.witness.trusts_first_machine ? 1U : 0U},
           {"uses of a disk budget", options.disk_budget ? 1U : 0U},
           {"racks", racks},
+          {"heads of the record", options.record.head_bytes},
+          {"stripes of the record", options.record.stripe_bytes},
           {"ids", options.id},
           {"origins", stored_digest(0, origin)}};
 }

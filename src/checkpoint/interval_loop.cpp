@@ -7,7 +7,6 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
-#include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/recovery/final_check.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
@@ -318,7 +317,7 @@ Counts IntervalLoop::end() {
   const TimePoint closed = close(advanced);
   saver_->expect_end();
   saver_->submit(cut_record());  // to be collected while the state is written
-  SaveJob job{.step = step_, .ends_run = true};
+  SaveJob job{.step = step_, .ends_run = true, .finishes = so_far_.result.finished};
   if (advanced && (options_.checkpoints.when != When::never || !so_far_.result.finished)) {
     add_state(job);
   } else if (advanced) {
@@ -346,11 +345,7 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
 void IntervalLoop::verify_files() const {
   if (step_ > start_.step)
     verify_states(context_, saver_->needed_states(), start_.close_links);  // else the recovery just has
-  if (context_.keeps_record()) {
-    saver_->verify_record(step_);
-    if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)
-      throw Damage(record_in(context_.folder), "the file that says how far it is saved is missing");
-  }
+  start_.record->verify(step_);
   context_.communicator.barrier(Channel::main);
 }
 

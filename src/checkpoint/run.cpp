@@ -31,6 +31,8 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
         fmt::format("the racks are named for {} machines, but the list has {}; name one for each, or none",
                     options.racks.size(), listed));
   }
+  if (options.record.check_period.count() <= 0 || options.record.check_bytes_per_second == 0)
+    throw UsageError("the record's checks need a period and a rate");
   if (options.last_step > max_step) {
     throw InputError(fmt::format("{} steps are more than {}", options.last_step, max_step));
   }
@@ -97,6 +99,7 @@ class Runner {
   RunResult run_epoch() {
     Context context = join();
     context.called_for = options_.last_step;
+    context.record_policy = options_.record;
     recovery_.passes_early_end = so_far_.passes_early_end;
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
@@ -185,6 +188,7 @@ class Runner {
     }
     observer_.on_notice(damage.what());
     recovery_.distrusted.insert(damage.file);
+    recovery_.distrusted.insert(damage.further.begin(), damage.further.end());
     communicator_.end_epoch();
   }
 

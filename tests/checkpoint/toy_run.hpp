@@ -98,6 +98,7 @@ class ToyRun : public testing::Test {
   std::vector<LeftOutMachine> left_out;
   std::vector<std::string> named_racks;
   std::optional<std::uint64_t> disk_budget;
+  RecordPolicy record_policy;
   CheckpointPolicy policy = {When::periodic, 20};
   SkippingScheduler scheduler;
   std::function<unsigned(Machine)> folder_of = [](Machine machine) { return machine; };
@@ -173,6 +174,7 @@ class ToyRun : public testing::Test {
     options.left_out = left_out;
     options.racks = named_racks;
     options.disk_budget = disk_budget;
+    options.record = record_policy;
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

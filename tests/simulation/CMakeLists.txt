@@ -29,6 +29,9 @@ if(SPIKEMUX_SANITIZE)
 endif()
 add_test(NAME simulation.KeepsThePromises COMMAND fault_simulation --count ${seeds})
 add_test(NAME simulation.KeepsThemWithSlices COMMAND fault_simulation --first 1000000000 --count ${seeds})
+math(EXPR fewer "${seeds} / 4")
+add_test(NAME simulation.KeepsThemWithLongRecords COMMAND fault_simulation --first 250000000 --count ${fewer})
+add_test(NAME simulation.KeepsThemWithLongRecordsAndSlices COMMAND fault_simulation --first 1750000000 --count ${fewer})
 add_test(NAME simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor COMMAND fault_simulation --first 1000015789 --count 1)
 add_test(NAME simulation.TrustsAMendedLink COMMAND fault_simulation --first 1000006840 --count 1)
 add_test(NAME simulation.OutlivesABadSectorInASentCopy COMMAND fault_simulation --first 1000500198 --count 1)
@@ -44,4 +47,5 @@ set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices 
                      simulation.HistoriesLoseNoReportedStep simulation.RewritingsLoseNoReportedStep
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      simulation.KeepsThemWhileShardsMove
+                     simulation.KeepsThemWithLongRecords simulation.KeepsThemWithLongRecordsAndSlices
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -38,6 +38,15 @@ std::vector<SourceId> Model::sources_of(SourceId target) const {
   return sources;
 }
 
+RecordPolicy Model::record_policy() const {
+  if (!has_long_record) return {};
+  return {.check_period = std::chrono::seconds(20 + mix(seed + 2) % 200),
+          .check_bytes_per_second = 1000U << mix(seed + 3) % 10,
+          .newest_bytes = mix(seed + 4) % 2 == 0 ? 0 : RecordPolicy().newest_bytes,
+          .head_bytes = mix(seed + 5) % 300,
+          .stripe_bytes = mix(seed + 6) % 300};
+}
+
 Reference::Reference(const Model& model)
     : states_(model.last_step + 1), spikes_(model.last_step + 1), totals_(model.last_step + 1, Totals(2)) {
   std::vector<Neuron> neurons;

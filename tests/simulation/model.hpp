@@ -29,6 +29,7 @@ struct Model {
   Digest deliver(Neuron& target, SourceId target_id, Spike spike) const;
   static void learn(Neuron& target, Spike spike) { target.learned += mix(digest_of(spike)); }
   std::vector<SourceId> sources_of(SourceId target) const;
+  RecordPolicy record_policy() const;
 
   std::uint64_t seed = 0;
   SourceId neurons = 0;
@@ -43,6 +44,7 @@ struct Model {
   bool has_slices = false;        ///< Whether they may hold a part of it.
   bool has_racks = false;         ///< Whether a lost disk takes those of the next machines with it.
   bool has_shards = false;        ///< Whether an eviction or a move leaves most neurons where they are.
+  bool has_long_record = false;   ///< Whether its few spikes are spread and checked as a long record is.
 };
 
 /// The model's course, computed without the library.

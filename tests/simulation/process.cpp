@@ -77,6 +77,10 @@ RunOptions Process::run_options() {
   options.accepts_lost_steps = command().accepts_lost_steps;
   options.id = around_.model.seed;
   options.left_out = plan_.left_out;
+  options.record = around_.model.record_policy();
+  options.record.calendar = [this] {
+    return RecordPolicy::CalendarTime(std::chrono::floor<std::chrono::milliseconds>(timeline_.now()));
+  };
   options.witness.address = command().witness;
   options.witness.accepts_missing_disks = command().accepts_missing_disks;
   options.witness.accepts_new_witness = command().accepts_new_witness;

@@ -15,6 +15,9 @@ constexpr std::uint64_t first_seed_with_slices = 1'000'000'000;
 /// From this one on they also keep shards on eight or more machines, and most faults meet a move of those.
 constexpr std::uint64_t first_seed_with_shards = 1'500'000'000;
 
+/// In each half of a billion, the seeds from this one on have long records.
+constexpr std::uint64_t first_seed_with_long_records = 250'000'000;
+
 /// The seeds from this one on are histories of machines that are replaced and come back.
 constexpr std::uint64_t first_seed_of_histories = 2'000'000'000;
 
@@ -23,6 +26,7 @@ Model draw_model(std::uint64_t seed, Chance& chance) {
   if (seed >= first_seed_with_slices) model.is_replayable = model.has_slices = true;
   model.has_racks = model.has_slices && seed % 2 == 0;
   model.has_shards = seed >= first_seed_with_shards;
+  model.has_long_record = seed % (2 * first_seed_with_long_records) >= first_seed_with_long_records;
   return model;
 }
 

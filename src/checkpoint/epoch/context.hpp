@@ -27,12 +27,13 @@ struct Context {
   std::optional<Origin> origin = {};
   Digest label = 0;
   std::uint64_t id = 0;
-  std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the whole record.
+  std::vector<Machine> keepers = {0};  ///< The sites whose leaders keep the record's head.
   Ring ring = Ring(sites);
   Step called_for = 0;                           ///< RunOptions::last_step.
   std::vector<StateKind> displaced = {};         ///< The kinds whose usual folder is broken on this site.
   RunWitness* witness = nullptr;                 ///< Once it has been consulted.
   std::optional<WitnessName> witness_name = {};  ///< Empty if the run has none.
+  RecordPolicy record_policy = {};
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {.id = id, .digest = model, .origin = origin, .witness = witness_name}; }

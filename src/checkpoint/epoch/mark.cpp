@@ -25,7 +25,9 @@ Bytes describe(const Mark& mark, const MarkContent& content) {
   output.varint(content.lists.size());
   for (const SegmentList& list : content.lists) list.write(output);
   if (content.awaits_record) output.varint(1);
-  return encode_description(fixed, content.run, {}, content.whereabouts);
+  Bytes description = encode_description(fixed, content.run, {}, content.whereabouts);
+  if (content.record) add_field(description, *content.record);
+  return description;
 }
 
 /// `input` has passed the name.
@@ -38,6 +40,7 @@ MarkContent read_content(ByteReader& input, const Mark& mark, const Description&
     earlier::read_neighbours(input, content.whereabouts);
   for (std::size_t left = input.count(); left > 0; --left)
     content.lists.push_back(SegmentList::read(input, mark.epoch));
+  content.record = description.record;
   if (content.lists.empty()) content.lists.emplace_back(mark.epoch);
   content.awaits_record = !input.empty() && input.varint() != 0;  // Earlier releases wrote more.
   return content;
@@ -168,9 +171,11 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content,
+              const std::optional<Mark>& only_earlier) {
   const Path folder = record_in(run_folder);
-  const std::vector<std::string> before = disk.list(folder);
+  const std::vector<std::string> before =
+      only_earlier ? std::vector{only_earlier->name()} : disk.list(folder);
   NewFile file(disk, folder / mark.name());
   seal(file.file(), FileKind::mark, body_offset, describe(mark, content));
   file.publish();

@@ -19,6 +19,7 @@ struct MarkContent {
   Whereabouts whereabouts = {};
   SegmentLists lists = {};     ///< As it is read, there is at least that of the original series.
   bool awaits_record = false;  ///< The folder is to keep the record, whose first segment is on its way.
+  std::optional<RecordFacts> record = {};
 };
 
 struct MarkFile {
@@ -47,8 +48,10 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 std::optional<MarkFile> furthest_mark_file(Disk& disk, const Path& run_folder,
                                            const std::vector<std::string>& names);
 
-/// Durable on return. Removes the marks that it outdates.
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
+/// Durable on return. Removes the marks that it outdates. A caller that knows the `only_earlier` one spares
+/// it the listing of the folder.
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {},
+              const std::optional<Mark>& only_earlier = {});
 
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.
 Bytes last_attendance_in(Disk& disk, const Path& run_folder);

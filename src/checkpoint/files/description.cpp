@@ -11,7 +11,8 @@ enum FieldTag : std::uint8_t {
   whereabouts_tag = 2,
   origin_tag = 3,
   chain_tag = 5,
-  witness_tag = 7
+  witness_tag = 7,
+  record_tag = 10
 };
 
 void put_field(ByteWriter& output, FieldTag tag, const auto&... values) {
@@ -47,6 +48,11 @@ Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chai
   return bytes;
 }
 
+void add_field(Bytes& description, const RecordFacts& facts) {
+  ByteWriter output(description);
+  put_field(output, record_tag, facts);
+}
+
 Description decode_description(ByteView bytes, const Path& file) {
   ByteReader input(bytes);
   Description description{input.array<std::byte>()};
@@ -64,6 +70,8 @@ Description decode_description(ByteView bytes, const Path& file) {
       description.run.witness = WitnessName{field.text(), key};
     } else if (tag == whereabouts_tag) {
       description.whereabouts = Whereabouts::from_bytes(field.rest());
+    } else if (tag == record_tag) {
+      description.record = field.get<RecordFacts>();
     } else if (tag % 2 == 1) {
       throw InputError(fmt::format("{} has a field with the tag {}, which only a later spikemux reads",
                                    file.string(), tag));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/files/chain.hpp"
+#include "checkpoint/files/record_facts.hpp"
 #include "checkpoint/files/whereabouts.hpp"
 #include "spikemux/origin.hpp"
 
@@ -12,10 +13,12 @@ struct Description {
   StoredRun run = {};            ///< Its digest is in `fixed`, where every version of the format has it.
   Chain chain = {};              ///< Of a part.
   Whereabouts whereabouts = {};  ///< Of a mark.
+  std::optional<RecordFacts> record = {};  ///< Likewise.
 };
 
 Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {},
                          const Whereabouts& whereabouts = {});
+void add_field(Bytes& description, const RecordFacts& facts);
 /// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
 Description decode_description(ByteView bytes, const Path& file);
 

@@ -28,6 +28,7 @@ class NotingDisk::NotingFile final : public File {
     return disk_.noting(path_, [&] { return file_->read(offset, into); });
   }
   void write(std::uint64_t offset, ByteView bytes) override { file_->write(offset, bytes); }
+  void drop_from_cache() override { file_->drop_from_cache(); }
   void sync() override { file_->sync(); }
 
  private:

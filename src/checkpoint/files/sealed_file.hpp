@@ -25,7 +25,8 @@ struct Damage : FormatError {
   void throw_if_unread() const;
 
   Path file;
-  bool is_unread = false;  ///< The disk has failed, so the file may be intact.
+  bool is_unread = false;          ///< The disk has failed, so the file may be intact.
+  std::vector<Path> further = {};  ///< Other files that have failed since.
 };
 
 /// Whether Damage came only from a file that was removed after it was listed.

@@ -86,14 +86,15 @@ template std::span<const Spike> SegmentReader::decode(const StoredBlock&, StepRa
 template std::span<const Sample> SegmentReader::decode(const StoredBlock&, StepRange, Bytes&,
                                                        std::vector<Sample>&) const;
 
+ByteView SegmentReader::checked_payload(const StoredBlock& block) {
+  file_.read(block.payload_offset, block.header.payload_bytes, buffer_);
+  naming_damage(file_.path(), [&] { check_block(block.header, buffer_); });
+  return buffer_;
+}
+
 void SegmentReader::verify() {
-  naming_damage(file_.path(), [&] {
-    while (offset_ < file_.body_end()) {
-      const StoredBlock block = pass_block();
-      file_.read(block.payload_offset, block.header.payload_bytes, buffer_);
-      check_block(block.header, buffer_);
-    }
-  });
+  while (offset_ < file_.body_end())
+    checked_payload(naming_damage(file_.path(), [&] { return pass_block(); }));
 }
 
 StoredBlock SegmentReader::pass_block() {
@@ -117,7 +118,7 @@ std::optional<SegmentId> segment_named(const Path& name) {
 
 Path former_name(const Path& name) { return name.extension() == damaged_suffix ? name.stem() : name; }
 
-std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range) {
+std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range, Gaps gaps) {
   std::vector<std::size_t> by_start(segments.size());
   std::iota(by_start.begin(), by_start.end(), 0);
   std::sort(by_start.begin(), by_start.end(),
@@ -130,13 +131,17 @@ std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange r
 
   std::vector<SegmentPiece> pieces;
   auto next = by_start.begin();
-  for (Step at = range.after; at < range.last; at = pieces.back().range.last) {
+  for (Step at = range.after; at < range.last;) {
     for (; next != by_start.end() && segments[*next].range.after <= at; ++next) begun.push(*next);
     while (!begun.empty() && segments[begun.top()].range.last <= at) begun.pop();
-    if (begun.empty()) break;
+    if (begun.empty()) {
+      if (gaps == Gaps::stop || next == by_start.end()) break;
+      at = segments[*next].range.after;
+      continue;
+    }
     if (pieces.empty() || pieces.back().segment != begun.top()) pieces.push_back({begun.top(), {at, at}});
     const Step next_start = next == by_start.end() ? range.last : segments[*next].range.after;
-    pieces.back().range.last = std::min({segments[begun.top()].range.last, next_start, range.last});
+    at = pieces.back().range.last = std::min({segments[begun.top()].range.last, next_start, range.last});
   }
   return pieces;
 }

@@ -61,6 +61,8 @@ class SegmentReader {
   template <class Entry>
   std::span<const Entry> decode(const StoredBlock& block, StepRange range, Bytes& buffer,
                                 std::vector<Entry>& entries) const;
+  /// Valid until the next call.
+  ByteView checked_payload(const StoredBlock& block);
   /// Checks the rest of the file without decoding it.
   void verify();
 
@@ -87,9 +89,11 @@ struct SegmentPiece {
   StepRange range;
 };
 
+enum class Gaps { stop, skip };
+
 /// Pieces that follow each other from the start of `range`, up to its end or the first gap. Of the segments
 /// that hold a step, the latest epoch's wins, then the longest, then the first.
-std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range);
+std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range, Gaps gaps = Gaps::stop);
 
 /// The last step of cover().
 Step covered_through(std::span<const SegmentId> segments, StepRange range);

@@ -27,7 +27,8 @@ std::vector<StepRange> SegmentList::steps_of(const SegmentId& segment) const {
   return steps;
 }
 
-std::vector<SegmentPiece> SegmentList::cover(std::span<const SegmentId> segments, StepRange range) const {
+std::vector<SegmentPiece> SegmentList::cover(std::span<const SegmentId> segments, StepRange range,
+                                             Gaps gaps) const {
   // Of equals the longest file wins, since whoever has merged it removes the others.
   std::vector<std::size_t> longest_first(segments.size());
   std::iota(longest_first.begin(), longest_first.end(), 0);
@@ -41,7 +42,7 @@ std::vector<SegmentPiece> SegmentList::cover(std::span<const SegmentId> segments
       sources.push_back(i);
     }
   }
-  std::vector<SegmentPiece> pieces = checkpoint::cover(listed, range);
+  std::vector<SegmentPiece> pieces = checkpoint::cover(listed, range, gaps);
   for (SegmentPiece& piece : pieces) piece.segment = sources[piece.segment];
   return pieces;
 }

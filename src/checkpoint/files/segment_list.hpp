@@ -26,7 +26,8 @@ class SegmentList {
   /// The steps for which a segment counts.
   std::vector<StepRange> steps_of(const SegmentId& segment) const;
   /// Pieces that count, from the start of `range` up to its end or the first gap.
-  std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range) const;
+  std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range,
+                                  Gaps gaps = Gaps::stop) const;
 
   void write(ByteWriter& output) const;
   static SegmentList read(ByteReader& input, Epoch writer);

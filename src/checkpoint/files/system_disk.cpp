@@ -159,6 +159,8 @@ class SystemFile final : public File {
   // Without a flag to wait, this leaves any failure for fsync to report.
   void begin_sync() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
 
+  void drop_from_cache() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
   // A failure is final: the kernel may have dropped the pages, so that a second try would wrongly succeed.
   void sync() override {
     if (flush() != 0) fail("sync", path_);

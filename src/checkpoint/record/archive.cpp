@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <cstdint>
 #include <utility>
 
 namespace spikemux::checkpoint {
@@ -15,91 +15,100 @@ constexpr std::uint64_t least_counted_bytes = 4096;
 /// The largest runs deliver segments above this size, so their first machine never rewrites one.
 constexpr std::uint64_t final_segment_bytes = 4 << 20;
 
+/// A folder's files of one series.
+struct SeriesListing {
+  /// Leaves out a later epoch's segments: this process may have been paused and replaced.
+  SeriesListing(const Context& context, const std::vector<std::string>& names, Series series)
+      : segments(parse_all<SegmentId>(names, series)) {
+    std::erase_if(segments, [&](const SegmentId& id) { return id.epoch > context.epoch; });
+    for (const std::string& name : names) {
+      if (!name.ends_with(damaged_suffix)) continue;
+      const std::optional<SegmentId> id = SegmentId::parse(former_name(name).native(), series);
+      if (id && id->epoch < context.epoch) damaged.push_back(*id);
+    }
+  }
+
+  std::vector<SegmentId> segments;
+  std::vector<SegmentId> damaged;
+};
+
+void remove_damaged(const Context& context, std::span<const SegmentId> damaged, Series series, Step through) {
+  for (const SegmentId& id : damaged) {
+    if (id.range.last <= through)
+      discard(context.disk, SegmentFile{id, series}.path(context) += damaged_suffix);
+  }
+}
+
 }  // namespace
 
-Bytes SegmentPieceReader::next(std::size_t bytes) {
-  Bytes blocks;
-  for_each_kind([&]<class Entry>(Entry) {
-    SegmentReader& segment = is_sample<Entry> ? samples_ : spikes_;
-    RecordEncoder<Entry> encoder;
-    while (blocks.size() < bytes) {
-      const std::span<const Entry> entries = segment.next<Entry>(range_);
-      if (entries.empty()) break;
-      encoder.add(entries);
-      encoder.flush();
-      ByteWriter(blocks).raw(encoder.take());
+std::vector<SegmentFile> listed_files(const Context& context, const SegmentLists& lists) {
+  const std::vector<std::string> names = context.disk.list(record_in(context.folder));
+  std::vector<SegmentFile> files;
+  for (const Series series : context.kept_series()) {
+    const SeriesListing listing(context, names, series);
+    for (const SegmentId& id : listing.segments) {
+      if (!lists.at(static_cast<std::size_t>(series)).steps_of(id).empty()) files.push_back({id, series});
     }
-  });
-  return blocks;
+  }
+  return files;
 }
 
-void SeriesArchive::remove_needless(Step through) {
-  const std::vector<SegmentId> segments = list_segments();
-  remove_others(segments, list_.cover(segments, {0, through}));
+void give_up_second_series(const Context& context, Step through) {
+  const SeriesListing listing(context, context.disk.list(record_in(context.folder)), Series::copy);
+  for (const SegmentId& id : listing.segments) {
+    if (id.range.last <= through) discard(context.disk, SegmentFile{id, Series::copy}.path(context));
+  }
+  remove_damaged(context, listing.damaged, Series::copy, through);
 }
+
+void SeriesArchive::remove_needless(Step through) { remove_others(find_pieces(through)); }
 
 void SeriesArchive::prune(Step through) {
-  const std::vector<SegmentId> segments = list_segments();
-  remove_others(segments, whole_cover(segments, through));
+  require_pieces(through);
+  remove_others(through);
 }
 
 bool SeriesArchive::merge_small(Step through, Epoch earliest) {
-  const std::vector<SegmentId> segments = list_segments();
-  const std::vector<SegmentPiece> pieces = whole_cover(segments, through);
-  const std::span<const SegmentPiece> small = worth_merging(segments, pieces, earliest);
-  if (!small.empty()) merge(segments, small);
+  require_pieces(through);
+  const std::span<const SegmentPiece> small = worth_merging(earliest);
+  if (!small.empty()) merge(small);
   return !small.empty();
 }
 
-void SeriesArchive::verify(Step through) const {
-  std::set<SegmentId> seen;
-  // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
-  for (bool vanished = true; std::exchange(vanished, false);) {
-    const std::vector<SegmentId> segments = list_segments();
-    try {
-      for (const SegmentPiece& piece : whole_cover(segments, through)) {
-        const SegmentId& id = segments[piece.segment];
-        if (seen.insert(id).second) SegmentReader(context_.disk, folder_, id, series_).verify();
-      }
-    } catch (const Damage& damage) {
-      vanished = has_vanished(context_.disk, damage.file) && list_segments() != segments;
-      if (!vanished) throw;
-    }
-  }
+std::vector<StoredPiece> SeriesArchive::pieces_through(Step through) {
+  require_pieces(through);
+  std::vector<StoredPiece> stored;
+  for (const SegmentPiece& piece : pieces_)
+    stored.push_back({folder_, {segments_[piece.segment], series_}, piece.range});
+  return stored;
 }
 
-void SeriesArchive::give_up(Step through) const {
-  for (const SegmentId& id : list_segments()) {
-    if (id.range.last <= through) discard(context_.disk, folder_ / id.name(series_));
-  }
-  remove_damaged(through);
+Step SeriesArchive::find_pieces(Step through) {
+  SeriesListing listing(context_, context_.disk.list(folder_), series_);
+  segments_ = std::move(listing.segments);
+  damaged_ = std::move(listing.damaged);
+  pieces_ = share_.lists.at(static_cast<std::size_t>(series_)).cover(segments_, {0, through}, Gaps::skip);
+  StepSet missing = share_.steps;
+  for (const SegmentPiece& piece : pieces_) missing.remove(piece.range);
+  return missing.empty() ? through : std::min(through, missing.ranges().front().after);
 }
 
-/// Leaves out a later epoch's segments: this process may have been paused and replaced.
-std::vector<SegmentId> SeriesArchive::list_segments() const {
-  std::vector<SegmentId> segments = parse_all<SegmentId>(context_.disk.list(folder_), series_);
-  std::erase_if(segments, [&](const SegmentId& id) { return id.epoch > context_.epoch; });
-  return segments;
+void SeriesArchive::require_pieces(Step through) {
+  const Step end = find_pieces(through);
+  if (end == through) return;
+  throw Damage(folder_, fmt::format("the {} after step {} are missing",
+                                    series_ == Series::copy ? "copies of the spikes" : "spikes", end));
 }
 
-std::vector<SegmentPiece> SeriesArchive::whole_cover(std::span<const SegmentId> segments,
-                                                     Step through) const {
-  std::vector<SegmentPiece> pieces = list_.cover(segments, {0, through});
-  const Step end = pieces.empty() ? 0 : pieces.back().range.last;
-  if (end < through) {
-    throw Damage(folder_, fmt::format("the {} after step {} are missing",
-                                      series_ == Series::copy ? "copies of the spikes" : "spikes", end));
-  }
-  return pieces;
-}
-
-std::span<const SegmentPiece> SeriesArchive::worth_merging(std::span<const SegmentId> segments,
-                                                           std::span<const SegmentPiece> pieces,
-                                                           Epoch earliest) {
+std::span<const SegmentPiece> SeriesArchive::worth_merging(Epoch earliest) {
+  const std::span<const SegmentPiece> pieces = pieces_;
   std::span<const SegmentPiece> worth;
   std::uint64_t total = 0;
-  for (std::size_t first = pieces.size(); first-- > 0 && segments[pieces[first].segment].epoch >= earliest;) {
-    const std::uint64_t bytes = std::max(bytes_of(segments[pieces[first].segment]), least_counted_bytes);
+  for (std::size_t first = pieces.size(); first-- > 0;) {
+    const SegmentPiece& piece = pieces[first];
+    const bool leaves_gap = first + 1 < pieces.size() && piece.range.last < pieces[first + 1].range.after;
+    if (leaves_gap || segments_[piece.segment].epoch < earliest) break;
+    const std::uint64_t bytes = std::max(bytes_of(segments_[piece.segment]), least_counted_bytes);
     if (bytes >= final_segment_bytes) break;
     total += bytes;
     if (total >= growth * bytes && pieces.size() - first >= growth) worth = pieces.subspan(first);
@@ -114,13 +123,15 @@ std::uint64_t SeriesArchive::bytes_of(const SegmentId& segment) {
   return bytes;
 }
 
-void SeriesArchive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
-  SegmentWriter merged =
-      begin_segment({{pieces.front().range.after, pieces.back().range.last}, context_.epoch});
+void SeriesArchive::merge(std::span<const SegmentPiece> pieces) const {
+  SegmentWriter merged(context_.disk, folder_,
+                       {{pieces.front().range.after, pieces.back().range.last}, context_.epoch},
+                       context_.run(), std::array{series_});
   for_each_kind([&]<class Entry>(Entry) {
     RecordEncoder<Entry> encoder;
     for (const SegmentPiece& piece : pieces) {
-      SegmentReader segment(context_.disk, folder_, segments[piece.segment], series_);
+      SegmentReader segment(context_.disk, folder_, segments_[piece.segment], series_);
+      require_own_segment(context_, segment);
       for (std::span<const Entry> entries; entries = segment.next<Entry>(piece.range), !entries.empty();) {
         encoder.add(entries);
         merged.append(encoder.take());
@@ -132,62 +143,15 @@ void SeriesArchive::merge(std::span<const SegmentId> segments, std::span<const S
   merged.finish();
 }
 
-void SeriesArchive::remove_others(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) {
-  const Step through = pieces.empty() ? 0 : pieces.back().range.last;
-  std::vector<bool> needed(segments.size());
-  for (const SegmentPiece& piece : pieces) needed[piece.segment] = true;
-  for (std::size_t i = 0; i < segments.size(); ++i) {
-    if (needed[i] || segments[i].range.last > through) continue;
-    discard(context_.disk, folder_ / segments[i].name(series_));
-    sizes_.erase(segments[i]);
+void SeriesArchive::remove_others(Step through) {
+  std::vector<bool> needed(segments_.size());
+  for (const SegmentPiece& piece : pieces_) needed[piece.segment] = true;
+  for (std::size_t i = 0; i < segments_.size(); ++i) {
+    if (needed[i] || segments_[i].range.last > through) continue;
+    discard(context_.disk, folder_ / segments_[i].name(series_));
+    sizes_.erase(segments_[i]);
   }
-  remove_damaged(through);
-}
-
-void SeriesArchive::remove_damaged(Step through) const {
-  for (const Path name : context_.disk.list(folder_)) {
-    if (name.extension() != damaged_suffix) continue;
-    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string(), series_);
-    if (id && id->epoch < context_.epoch && id->range.last <= through) discard(context_.disk, folder_ / name);
-  }
-}
-
-Archive::Archive(const Context& context, const SegmentLists& lists, StepRange own) : context_(context) {
-  for (const Series series : context.kept_series()) {
-    SegmentList counted = lists.at(series_.size());
-    counted.set(own, context.epoch);
-    series_.emplace_back(context, series, std::move(counted));
-  }
-}
-
-SegmentWriter Archive::begin_segment(StepRange range) const {
-  return {context_.disk,
-          record_in(context_.folder),
-          {range, context_.epoch},
-          context_.run(),
-          context_.kept_series()};
-}
-
-void Archive::prune(Step through) {
-  for (SeriesArchive& each : series_) each.prune(through);
-}
-
-void Archive::remove_needless(Step through) {
-  for (SeriesArchive& each : series_) each.remove_needless(through);
-}
-
-void Archive::merge_small(Step through) {
-  for (SeriesArchive& each : series_) each.merge_small(through, 0);
-}
-
-void Archive::compact(Step through) {
-  for (SeriesArchive& each : series_) {
-    if (each.merge_small(through, context_.epoch)) each.prune(through);
-  }
-}
-
-void Archive::verify(Step through) const {
-  for (const SeriesArchive& each : series_) each.verify(through);
+  remove_damaged(context_, damaged_, series_, through);
 }
 
 }  // namespace spikemux::checkpoint

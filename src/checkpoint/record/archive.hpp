@@ -1,93 +1,89 @@
-// The whole record in one keeper's folder, kept in few files.
+// The segments in one site's folder, kept in few files.
 #pragma once
 
 #include <map>
 
-#include "checkpoint/epoch/context.hpp"
 #include "checkpoint/files/segment_list.hpp"
+#include "checkpoint/files/step_set.hpp"
+#include "checkpoint/record/reading_back.hpp"
 
 namespace spikemux::checkpoint {
+
+/// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
+/// application may compute the steps again, and otherwise. Epochs lie far apart.
+inline Epoch epoch_of_copies(const Context& context) { return context.epoch - 1; }
+
+/// Some steps of a segment's file.
+struct StoredPiece {
+  Path folder;
+  SegmentFile file;
+  StepRange range;
+
+  SegmentReader open(Disk& disk) const { return {disk, folder, file.id, file.series}; }
+};
+
+/// The parts of ascending `pieces` that lie in `range`.
+template <class Piece>
+std::vector<Piece> pieces_within(const std::vector<Piece>& pieces, StepRange range) {
+  std::vector<Piece> parts;
+  auto piece =
+      std::ranges::partition_point(pieces, [&](const Piece& each) { return each.range.last <= range.after; });
+  for (; !range.empty() && piece != pieces.end() && piece->range.after < range.last; ++piece) {
+    parts.push_back(*piece);
+    parts.back().range = {std::max(piece->range.after, range.after), std::min(piece->range.last, range.last)};
+  }
+  return parts;
+}
+
+/// What a site must hold of the record.
+struct SiteShare {
+  SegmentLists lists;
+  StepSet steps;
+};
+
+/// All that count in the site's folder, whether it must hold them or not.
+std::vector<SegmentFile> listed_files(const Context& context, const SegmentLists& lists);
+
+/// For a site's leader, once the record is on several disks. Removes the second series up to that step.
+void give_up_second_series(const Context& context, Step through);
 
 /// One series of it.
 class SeriesArchive {
  public:
-  SeriesArchive(const Context& context, Series series, SegmentList list = SegmentList())
-      : context_(context), folder_(record_in(context.folder)), series_(series), list_(std::move(list)) {}
+  /// Keeps the references.
+  SeriesArchive(const Context& context, Series series, const SiteShare& share)
+      : context_(context), folder_(record_in(context.folder)), series_(series), share_(share) {}
 
-  /// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
-  /// application may compute the steps again, and otherwise. Epochs lie far apart.
-  static Epoch epoch_of_copies(const Context& context) { return context.epoch - 1; }
-  SegmentWriter begin_copy(StepRange range) const {
-    return begin_segment({range, epoch_of_copies(context_)});
-  }
-
-  /// Removes the segments up to `through` that do not count, as far as it has others for their steps.
+  /// Removes the segments up to `through` that do not count, as far as it has all that it must.
   void remove_needless(Step through);
   /// The same, but throws Damage if it lacks one of those steps.
   void prune(Step through);
   /// Merges small segments of `earliest` or later among those steps, which this epoch must not compute later.
   /// It removes none. False if there were too few.
   bool merge_small(Step through, Epoch earliest);
-  /// Reads the steps up to `through`. Throws Damage if one has no segment, or one that is not intact.
-  void verify(Step through) const;
-  /// For a series that is no longer kept. Removes its segments up to that step.
-  void give_up(Step through) const;
+  /// Those that count, up to that step. Throws Damage if it lacks one that it must hold.
+  std::vector<StoredPiece> pieces_through(Step through);
+  /// As of the last of these calls.
+  std::size_t segment_count() const { return segments_.size(); }
 
  private:
-  SegmentWriter begin_segment(SegmentId id) const {
-    return {context_.disk, folder_, id, context_.run(), std::array{series_}};
-  }
-  std::vector<SegmentId> list_segments() const;
-  std::vector<SegmentPiece> whole_cover(std::span<const SegmentId> segments, Step through) const;
-  std::span<const SegmentPiece> worth_merging(std::span<const SegmentId> segments,
-                                              std::span<const SegmentPiece> pieces, Epoch earliest);
+  /// Lists the segments anew. Gives the step after which the first that it must hold is missing, or
+  /// `through`.
+  Step find_pieces(Step through);
+  void require_pieces(Step through);
+  std::span<const SegmentPiece> worth_merging(Epoch earliest);
   std::uint64_t bytes_of(const SegmentId& segment);
-  void merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const;
-  void remove_others(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces);
-  void remove_damaged(Step through) const;
+  void merge(std::span<const SegmentPiece> pieces) const;
+  void remove_others(Step through);
 
   const Context& context_;
   Path folder_;
   Series series_;
-  SegmentList list_;
+  const SiteShare& share_;
+  std::vector<SegmentId> segments_;
+  std::vector<SegmentId> damaged_;  // that earlier epochs have written, and that are set aside
+  std::vector<SegmentPiece> pieces_;
   std::map<SegmentId, std::uint64_t> sizes_;
-};
-
-/// Does the same for all series that the epoch keeps.
-class Archive {
- public:
-  /// For the steps of `own`, only this epoch's segments count.
-  Archive(const Context& context, const SegmentLists& lists, StepRange own = {});
-
-  SegmentWriter begin_segment(StepRange range) const;
-  void remove_needless(Step through);
-  void prune(Step through);
-  /// For a recovery, before its mark: merges small segments of any epochs, and leaves those to the mark that
-  /// lists them.
-  void merge_small(Step through);
-  /// Replaces small segments of this epoch by a large one. Other epochs' stay, since this process may have
-  /// been paused and replaced, and its successor may have listed them.
-  void compact(Step through);
-  void verify(Step through) const;
-
- private:
-  const Context& context_;
-  std::vector<SeriesArchive> series_;
-};
-
-/// Gives some steps of a segment as a sequence of blocks.
-class SegmentPieceReader {
- public:
-  SegmentPieceReader(Disk& disk, const Path& folder, SegmentId id, Series series, StepRange range)
-      : spikes_(disk, folder, id, series), samples_(disk, folder, id, series), range_(range) {}
-
-  /// About so many bytes. Empty at the end.
-  Bytes next(std::size_t bytes);
-
- private:
-  SegmentReader spikes_;
-  SegmentReader samples_;
-  StepRange range_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/files/segment.hpp"
 #include "checkpoint/record/sample_stream.hpp"
 #include "checkpoint/record/spike_merge.hpp"
 
@@ -49,17 +50,22 @@ std::vector<StepRange> divide(StepRange range, std::uint64_t count) {
   return ranges;
 }
 
+struct Destination {
+  std::span<const Machine> keepers;
+  SegmentWriter* segment = nullptr;  ///< Null except on their leaders.
+};
+
 /// Brings some slices to the keepers.
 class CollectingRound {
  public:
   using Merge = Bytes (*)(std::span<const Bytes>, StepRange);
 
   /// `shares` has this process's blocks of each slice.
-  CollectingRound(const Context& context, std::vector<Bytes> shares)
-      : context_(context), communicator_(context.communicator), shares_(std::move(shares)) {}
+  CollectingRound(const Context& context, Destination to, std::vector<Bytes> shares)
+      : context_(context), communicator_(context.communicator), to_(to), shares_(std::move(shares)) {}
 
-  /// `segment` is null except on the keepers.
-  void run(Merge merge, StepRange range, SegmentWriter* segment) {
+  void run(Merge merge, StepRange range) {
+    SegmentWriter* const segment = to_.segment;
     const Bytes merged = merge(swap_shares(), range);
     for (std::size_t slice = 0, asked = 0; slice < shares_.size(); ++slice) {
       for (; segment != nullptr && asked < std::min(slice + slices_under_way, shares_.size()); ++asked) {
@@ -82,7 +88,7 @@ class CollectingRound {
 
   bool is_keeper(Rank rank) const {
     const Machine site = context_.sites.of(rank);
-    return context_.is_keeper(site) && context_.leader_of(site) == rank;
+    return std::ranges::count(to_.keepers, site) > 0 && context_.leader_of(site) == rank;
   }
 
   /// Returns all processes' blocks of this one's slice, if it has one.
@@ -100,7 +106,7 @@ class CollectingRound {
 
   /// A keeper's slice goes unasked, or the other could not tell it from a request.
   void hand_over(const Bytes& blocks, SegmentWriter* segment) const {
-    for (const Machine site : context_.keepers) {
+    for (const Machine site : to_.keepers) {
       const Rank keeper = context_.leader_of(site);
       if (keeper == context_.rank()) continue;
       if (segment == nullptr) communicator_.receive(record_channel, keeper);
@@ -111,18 +117,18 @@ class CollectingRound {
 
   const Context& context_;
   Communicator& communicator_;
+  Destination to_;
   std::vector<Bytes> shares_;
 };
 
 void collect_spikes(const Context& context, StepRange range, std::span<const Bytes> own,
-                    std::uint64_t all_bytes, SegmentWriter* segment) {
+                    std::uint64_t all_bytes, Destination to) {
   const std::uint64_t slices = 1 + all_bytes / slice_bytes;
   const std::uint64_t rounds = (slices + most_slices - 1) / most_slices;
   const auto slices_a_round =
       std::min<std::uint64_t>((slices + rounds - 1) / rounds, context.communicator.size());
   for (const StepRange steps : divide(range, rounds))
-    CollectingRound(context, slice_spikes(own, divide(steps, slices_a_round)))
-        .run(merge_spikes, steps, segment);
+    CollectingRound(context, to, slice_spikes(own, divide(steps, slices_a_round))).run(merge_spikes, steps);
 }
 
 /// Sorts after every sample.
@@ -145,7 +151,7 @@ std::vector<Sample> agree_on_ends(Communicator& communicator, std::span<const Sa
 
 /// `own_share` is this process's part of all samples, from 0 to 1.
 void collect_samples(const Context& context, StepRange range, std::span<const RecordBlocks> own,
-                     double own_share, SegmentWriter* segment) {
+                     double own_share, Destination to) {
   const std::size_t slices = std::min(most_slices, context.communicator.size());
   const std::size_t quota = 1 + static_cast<std::size_t>(own_share * round_samples) / slices;
   SampleStream stream(own, range);
@@ -164,7 +170,7 @@ void collect_samples(const Context& context, StepRange range, std::span<const Re
       is_last = last == beyond_all;
     }
     waiting.erase(waiting.begin(), first);
-    CollectingRound(context, std::move(shares)).run(merge_samples, range, segment);
+    CollectingRound(context, to, std::move(shares)).run(merge_samples, range);
   }
 }
 
@@ -176,8 +182,8 @@ bool can_store_as_they_are(const Context& context, StepRange range, std::span<co
 
 }  // namespace
 
-Step collect_record(const Context& context, const Archive& archive, StepRange offered,
-                    std::span<const RecordBlocks> own) {
+Collected collect_record(const Context& context, std::span<const Machine> keepers, StepRange offered,
+                         std::span<const RecordBlocks> own) {
   std::vector<Bytes> spikes;
   std::vector<RecordBlocks> samples;
   Offer own_offer{offered.last};
@@ -189,24 +195,25 @@ Step collect_record(const Context& context, const Archive& archive, StepRange of
   const StepRange range = {offered.after, static_cast<Step>(offer.last_step)};
 
   const auto collect_into = [&](SegmentWriter* segment) {
-    collect_spikes(context, range, spikes, offer.spike_bytes, segment);
+    collect_spikes(context, range, spikes, offer.spike_bytes, {keepers, segment});
     if (segment != nullptr && can_store_as_they_are(context, range, samples)) {
       for (const ByteView block : samples[0]) segment->append(block);
     } else if (offer.sample_bytes > 0) {
       const double share =
           static_cast<double>(own_offer.sample_bytes) / static_cast<double>(offer.sample_bytes);
-      collect_samples(context, range, samples, share, segment);
+      collect_samples(context, range, samples, share, {keepers, segment});
     }
   };
-  if (context.keeps_record()) {
-    SegmentWriter segment = archive.begin_segment(range);
+  if (context.leads() && std::ranges::count(keepers, context.site()) > 0) {
+    SegmentWriter segment(context.disk, record_in(context.folder), {range, context.epoch}, context.run(),
+                          context.kept_series());
     collect_into(&segment);
     segment.finish();
   } else {
     collect_into(nullptr);
   }
   context.communicator.barrier(record_channel);
-  return range.last;
+  return {range, offer.spike_bytes + offer.sample_bytes};
 }
 
 }  // namespace spikemux::checkpoint

@@ -126,7 +126,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
 Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, const Mark& mark,
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
-  RecordSurvey record(context, folders, mark.epoch, observer);
+  RecordSurvey record(context, folders, mark.epoch, options.distrusted, observer);
   const Step end = std::min(options.last_step, record.whole_through());
   const auto has_any_passed = [&] {
     return holds_anywhere(context.communicator, Channel::main, options.passes_early_end);

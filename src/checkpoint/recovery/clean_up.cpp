@@ -53,8 +53,7 @@ std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) co
   const auto [older, is_in_doubt] = best_before(start.saved);
   if (!is_in_doubt)
     remove_leftovers(context_, start.checkpoint.value_or(SavedCheckpoint()), older, start.reserve);
-  if (context_.leads() && context_.sites.count() > 1)
-    SeriesArchive(context_, Series::copy).give_up(start.held);
+  if (context_.leads() && context_.sites.count() > 1) give_up_second_series(context_, start.held);
   return older;
 }
 

@@ -8,7 +8,7 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
-#include "checkpoint/record/collect.hpp"
+#include "checkpoint/record/restoring.hpp"
 #include "checkpoint/recovery/chain_mending.hpp"
 #include "checkpoint/recovery/chain_spreading.hpp"
 #include "checkpoint/recovery/checkpoint_search.hpp"
@@ -59,6 +59,14 @@ MarkFile stored_mark(const Context& context) {
       .value_or(none);
 }
 
+/// Once the record is spread, only the first site's mark has in its name how much of it there is.
+Mark with_spread_record(const MarkFile& file) {
+  Mark mark = file.mark;
+  if (const auto& facts = file.content.record; facts && facts->held > facts->head_end)
+    mark.held = facts->held;
+  return mark;
+}
+
 /// Collective. The mark that readers go by on the site that has come furthest, if it is beyond the `newest`.
 /// A copy of the run that was resumed by itself has a later epoch, though it may not have come as far.
 std::optional<Mark> mark_beyond(const Context& context, const Mark& newest) {
@@ -95,24 +103,24 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
 }
 
-/// Gets the record up to `step` to all keepers: first from segments, then from the tails of the parts.
-SegmentLists restore_record(const Context& context, const RecordSurvey& record, Step step,
-                            const CheckpointChoice& choice) {
+/// Gets the record up to `step` to its sites: first from segments, then from the tails of the parts.
+std::shared_ptr<Keeper> restore_record(const Context& context, const RecordSurvey& record, Step step,
+                                       const CheckpointChoice& choice) {
   remove_unfinished_files(context);
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder, context.run());
   const StepRange tail_steps = choice.id ? only_in_tails(record, *choice.id, choice.parts) : StepRange();
-  SegmentLists lists = record.restore(step > choice.step() ? step : tail_steps.after, choice.step());
-  for (SegmentList& list : lists) list.set(tail_steps, context.epoch);
-  Archive archive(context, lists);
+  auto keeper = std::make_shared<Keeper>(
+      context, restore_copies(context, record, step > choice.step() ? step : tail_steps.after, choice.step(),
+                              choice.id.value_or(CheckpointId()).epoch));
   if (!tail_steps.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
     std::vector<RecordBlocks> sequences(tails.size());
     std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
-    collect_record(context, archive, tail_steps, sequences);
+    keeper->collect(tail_steps, sequences);
   }
-  if (context.keeps_record()) archive.merge_small(choice.step());
-  return lists;
+  keeper->merge_small(choice.step());
+  return keeper;
 }
 
 Replayer& replayer_of(Simulation& simulation) {
@@ -248,7 +256,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
             .value_or(first);
   }
   clean_up.make_room(choice, first.id, mark);
-  start.lists = restore_record(context, record, start.held, choice);
+  start.record = restore_record(context, record, start.held, choice);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
@@ -281,7 +289,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
                       RunObserver& observer) {
   const MarkFile file = stored_mark(context);
   const Mark& stored = file.mark;
-  const Mark mark = agree_on_mark(context, stored);
+  const Mark mark = agree_on_mark(context, with_spread_record(file));
   const Step reached = last_reached(context, stored, mark);
   if (options.last_step < reached) {
     // The application may go on as if this step were done, so it must be this run's.
@@ -314,11 +322,11 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
-      start.lists, start.checkpoint.value_or(SavedCheckpoint()).holders,
+      *start.record, start.checkpoint.value_or(SavedCheckpoint()).holders,
       context.rank() == 0 && start.saved > 0 ? simulation.history(start.saved) : 0);
   remove_probe(context);
   remove_earlier_probes(context);
-  if (context.keeps_record()) Archive(context, start.lists).remove_needless(start.held);
+  start.record->remove_needless(start.held);
   if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
   const CleanUp clean_up(context, simulation, options, observer);
   const std::optional<SavedCheckpoint> older = clean_up.remove_outdated(start);

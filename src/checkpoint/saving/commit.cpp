@@ -143,11 +143,8 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
   return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
-void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders,
+void declare_saved(const Context& context, Mark mark, Keeper& record, std::vector<Holders> holders,
                    std::optional<Digest> history) {
-  for (SegmentList& list : lists)
-    list.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
-  if (!context.keeps_record()) mark.held = 0;
   if (context.witness_name) context.witness->name_save(context, mark, history);
   // One disk's mark is enough to report the step.
   if (context.witness_name) context.communicator.barrier(checkpoint_channel);
@@ -156,10 +153,8 @@ void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::v
     Whereabouts where{.parts = std::move(holders)};
     for (Machine site = 0; context.sites.count() > 1 && site < context.sites.count(); ++site)
       where.sites.push_back(context.sites.name(site));
-    put_mark(context.disk, context.folder, mark,
-             {context.run(), context.label, context.sites.count(),
-              is_alone ? Bytes() : context.communicator.attendance(), std::move(where), std::move(lists),
-              context.keeps_record() && mark.held == 0 && mark.saved > 0});
+    record.put_mark(mark, {context.run(), context.label, context.sites.count(),
+                           is_alone ? Bytes() : context.communicator.attendance(), std::move(where)});
   }
   context.communicator.barrier(checkpoint_channel);
 }

@@ -5,7 +5,7 @@
 #include "checkpoint/epoch/context.hpp"
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
-#include "checkpoint/files/segment_list.hpp"
+#include "checkpoint/record/keeper.hpp"
 #include "checkpoint/saving/removal.hpp"
 
 namespace spikemux::checkpoint {
@@ -39,9 +39,9 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
 Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
-/// mark. `mark.held` is what the keepers of the record hold, and `holders` are those of the saved checkpoint.
+/// mark. `mark.held` is what the disks hold of the record, and `holders` are those of the saved checkpoint.
 /// The witness hears of it first, with the `history` of a new checkpoint.
-void declare_saved(const Context& context, Mark mark, SegmentLists lists, std::vector<Holders> holders,
+void declare_saved(const Context& context, Mark mark, Keeper& record, std::vector<Holders> holders,
                    std::optional<Digest> history);
 
 }  // namespace spikemux::checkpoint

@@ -7,7 +7,6 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/summary.hpp"
-#include "checkpoint/record/collect.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "exchange/group/member.hpp"
@@ -61,14 +60,12 @@ T Saver::pop(std::deque<T>& queue) {
 Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
-      first_step_(start.step),
       held_at_start_(start.held),
-      lists_at_start_(start.lists),
+      record_(*start.record),
       saved_step_(start.saved),
       submitted_step_(start.step),
       packed_counts_(start.counts),
       packed_step_(start.step),
-      archive_(context, start.lists, {start.step, max_step}),
       retention_(context, start.checkpoint, start.reserve),
       collected_step_(start.step),
       settled_step_(start.saved) {
@@ -82,6 +79,7 @@ void Saver::submit(SaveJob job) {
     for (const auto loop : {&Saver::pack_jobs, &Saver::collect_backlog, &Saver::commit_jobs}) {
       tasks_.push_back(spawn(loop));
     }
+    if (context_.leads()) tasks_.push_back(spawn(&Saver::scrub_record));
   }
   // A peer that went on alone could shut its tasks out, and wait for this process in a call of the
   // application's.
@@ -155,6 +153,7 @@ std::unique_ptr<Task> Saver::spawn(void (Saver::*loop)()) {
 
 void Saver::stop_tasks() {
   update([&] { stopping_ = true; });
+  record_.stop_scrubbing();
   tasks_.clear();
   base_task_.reset();
 }
@@ -207,9 +206,9 @@ void Saver::collect_backlog() {
   Backlog backlog;
   while (
       await(collector, [&] { return !(backlog = backlog_through(max_step, offer_bytes)).batches.empty(); })) {
-    const Step collected = collect_record(context_, archive_, backlog.range, std::array{backlog.blocks()});
+    const Step collected = record_.collect(backlog.range, std::array{backlog.blocks()});
     backlog = {};
-    if (context_.keeps_record()) archive_.prune(collected);
+    record_.follow_up(collected);
     bool is_ending = false;
     update([&] {
       collected_step_ = collected;
@@ -218,7 +217,7 @@ void Saver::collect_backlog() {
         backlog_bytes_ -= backlog_.front().entries->bytes;
       }
     });
-    if (context_.keeps_record() && !is_ending) archive_.compact(collected);
+    if (!is_ending) record_.compact(collected);
   }
 }
 
@@ -278,14 +277,12 @@ void Saver::commit(Commit commit) {
   };
   if (!await(committer, has_record)) return;
   mark.held = std::max(collected, held_at_start_);
-  SegmentLists lists = lists_at_start_;
-  for (SegmentList& list : lists) list.set({first_step_, collected}, context_.epoch);
+  if (job.finishes) record_.complete();
 
   const Counts counts = sum_over_processes(context_, commit.counts);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark, std::move(lists), holders,
-                stored ? std::optional(job.history) : std::nullopt);
+  declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;

@@ -3,7 +3,8 @@
 //   simulation -> packer -> collector   spikes, to the keepers of the record
 //                        -> committer   parts, with the spikes that the collector has not yet delivered
 //
-// A fourth syncs bases. So a slow checkpoint does not hold up the record, nor a slow keeper the checkpoint.
+// A fourth syncs bases, and on a site's leader a fifth reads the record back. So a slow checkpoint does not
+// hold up the record, nor a slow keeper the checkpoint.
 #pragma once
 
 #include <array>
@@ -12,7 +13,6 @@
 #include <mutex>
 
 #include "checkpoint/files/part.hpp"
-#include "checkpoint/record/archive.hpp"
 #include "checkpoint/record/sample_packer.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -31,6 +31,7 @@ struct SaveJob {
   Digest history = 0;  ///< On rank 0, with a `part`: Simulation::history().
   std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;
+  bool finishes = false;       ///< That end is no stop, so the first site must get all of the record.
   bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
 };
 
@@ -64,8 +65,6 @@ class Saver {
   void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
-  /// After finish(), on a keeper. Throws Damage unless it has the record up to that step.
-  void verify_record(Step through) const { archive_.verify(through); }
   /// After finish().
   std::vector<NeededState> needed_states() const { return retention_.needed_states(); }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
@@ -108,6 +107,7 @@ class Saver {
   /// The oldest batches up to step `last`, until they have `enough_bytes`. The caller holds the mutex.
   Backlog backlog_through(Step last, std::size_t enough_bytes) const;
   void collect_backlog();
+  void scrub_record() { record_.scrub(); }
   void commit_jobs();
   void commit(Commit commit);
   void lay_link(const SaveJob& job);
@@ -117,9 +117,8 @@ class Saver {
 
   const Context& context_;
   const std::uint64_t recoveries_;
-  const Step first_step_;
   const Step held_at_start_;
-  const SegmentLists lists_at_start_;
+  Keeper& record_;
   std::atomic<Step> saved_step_;
   std::atomic<Duration> link_time_{};
   std::array<std::unique_ptr<Signal>, task_count> signals_;
@@ -127,7 +126,6 @@ class Saver {
   Step submitted_step_;           // the simulation's
   Counts packed_counts_;          // the packer's; without this epoch's totals
   Step packed_step_;              // the packer's
-  Archive archive_;               // the collector's
   std::uint64_t part_bytes_ = 0;  // the committer's
   Retention retention_;           // the committer's
 

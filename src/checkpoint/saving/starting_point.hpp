@@ -3,16 +3,16 @@
 
 #include "checkpoint/epoch/spike_log.hpp"
 #include "checkpoint/files/counts.hpp"
-#include "checkpoint/record/archive.hpp"
+#include "checkpoint/record/keeper.hpp"
 #include "checkpoint/saving/retention.hpp"
 
 namespace spikemux::checkpoint {
 
 struct StartingPoint {
   Step step = 0;
-  Step saved = 0;           ///< Below `step` only for a run that has finished without a checkpoint.
-  Step held = 0;            ///< Of the record. Above `step` if intact spikes are to be simulated again.
-  SegmentLists lists = {};  ///< Of the record up to `held`.
+  Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
+  Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
+  std::shared_ptr<Keeper> record = {};
   std::optional<SavedCheckpoint> checkpoint = {};
   Reserve reserve = {};
   Counts counts = {};  ///< This process's share.

@@ -22,6 +22,7 @@ class WatchedFile final : public File {
   }
   void write(std::uint64_t offset, ByteView bytes) override { call("write", &File::write, offset, bytes); }
   void begin_sync() override { call("sync", &File::begin_sync); }
+  void drop_from_cache() override { file_->drop_from_cache(); }
   void sync() override { call("sync", &File::sync); }
 
   DiskWatch& watch_;

@@ -1,0 +1,67 @@
+# A record of any age
+
+## The problem
+
+An hour of the target's network records 360 GB in 43,000 files. In 0.8.2, measurements up to 1e9 spikes showed that:
+
+- every recovery and `resume` read and synced all segments, on one thread of each keeper, while all waited;
+- a second fault before the next save decoded every spike, because the mark did not say *which* checkpoint its proven steps fit;
+- a new keeper was sent the whole record, decoded and encoded again on one core, before anyone simulated;
+- every collection and every mark listed the folder, up to five times;
+- a reader opened every segment before the first, and parsed and sorted all names for each, which is quadratic.
+
+## Readers
+
+The cover is now computed once for each listing. The caller walks the block headers, and all cores read, check, decode and filter a batch of blocks.
+Batches begin with one block and double, so a short read starts no thread and reads at most twice what it needs. An error waits in its place in the batch, so all before it is still given.
+
+The check that a folder holds only one run now opens at most 128 segments. It only makes the refusal come early, since each segment that is read is checked anyway.
+
+| Option | Why not |
+| --- | --- |
+| A segment for each thread | Decoded, one takes 32 MB, and a short read would have no parallelism. |
+| An index by neuron | It needs a second order of the record, and the hour's is 360 GB. It is the next step if users read single neurons often. |
+
+A mistake: the fault simulation's bursts were large enough to start those threads on its simulated disk, and one seed in 3,000 crashed. Its reader now asks for one thread.
+
+## What a recovery reads
+
+The index is the folder's listing and the mark. The mark's new field says since when each listed segment has been written or read, and how far the current round of reading has come.
+A recovery reads what the mark does not list, what is newer than the mark, what has failed a read, and the newest 16 MB. The last rule keeps a small run exactly as safe as before.
+Unread segments of one epoch in a row are one entry in the survey, so what the processes exchange does not grow with the files.
+
+- **The period is seven days, by the calendar.** A resume copies the times, so it does not reset them. With one day, nearly every job that had waited in a queue would read everything.
+  A recovery accepts three quarters of the period, so that the run is not overdue at once. If a live run does fall behind by the whole period, it goes back, and the recovery reads the rest.
+- **A round begins every hour,** at 16 MB/s. It drops each file from the page cache first, or it would keep a small record in memory and never see the disk.
+- **After one damaged file, the finder reads all its others** before it ends the epoch. Otherwise nine damaged files would cost nine recoveries, and the run would give up.
+- **The second fault.** The mark now has the epoch of the checkpoint for which its lists were proven. Copies of an interrupted recovery are compared with the proven steps that they cover, and no others.
+- **Tidying** waits one more collection for every 64 files, and a mark then removes only its known predecessor. So a save lists nothing, and the average collection lists about 64 names.
+
+A first version also distrusted a mark that had been copied, by its inode. The project has since stopped guessing from inodes. So a file that a copy has cut short is found by the next round, or at the end.
+
+## Where the copies lie
+
+The first 16 MB, the *head*, lie on the keepers as before. So a small run has few files, and any keeper can be read. From four disks on, each later *stripe* goes to the first disk and to the two least loaded others with which it outlasts each rack.
+A stripe has at least 4 MB, and grows with the run, so that their number grows only with the logarithm of the age.
+
+| Option | A lost disk of eight | The first disk lost |
+| --- | --- | --- |
+| Two copies that are in different racks by themselves | A rack is any half of the list, so only three pairs fit. A third of the record comes from its one partner and the first disk. | Nothing is copied before the run goes on. |
+| Any two that are in different racks together with the first (chosen) | Two sevenths are copied, from all to all. | Stripes whose two copies share a rack get a third first. |
+
+The first option was judged on paper only. The second has the better worst case, and its copies after a lost first disk are spread over all survivors too. They stay, which costs room.
+
+A recovery copies whole blocks without decoding them, in an order in which few senders wait for a busy receiver.
+The first disk is refilled by the collector, with 16 MB after each collection and the rest at the finish. A task of its own would need a further channel, and waiting on that would count as a stall.
+
+## Results
+
+`bench/record/old_record.py` measures them.
+
+## What is left
+
+- **A recovery still lists the record's folder about 20 times.** That is all that grows with the age. Old segments in subfolders would end it, but need a new format, since 0.8.2 would take them for lost.
+- A fall back to a checkpoint of an earlier epoch than the proven one still decodes all spikes, though on all cores. The record's digest in the mark would end that.
+- A branch reads its origin's record on one thread, and copies it before it simulates.
+- A record that 0.8.2 wrote, or that grew on fewer than four disks, is read once and stays on its keepers.
+- A silent model collects only once for each save, so its first disk is mostly refilled at the finish.
