@@ -15,6 +15,7 @@ from ..nest_rules.sections import chosen_neurons, multimeter_keys
 from ..toml_text import COMMENT
 from .connect import Connector
 from .devices import Devices
+from .errors import unsupported
 from .feeds import Feed, LinkFeeds
 from .links import Link
 from .memo import Memo
@@ -36,6 +37,7 @@ class Description:
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
         self._longest_tau_plus: float | None = None
+        self._first_modulated: list[Table] = []  # The parameters of the types with a volume_transmitter.
         self._memo = Memo()
         self._is_live = is_live
         self._nodes = nodes
@@ -121,6 +123,11 @@ class Description:
         if self._settings.step > 0 and any(now[name] > tau for name, tau in self._tau_plus.items()):
             self._longest_tau_plus = math.inf
         self._tau_plus = now
+        modulated = [each["params"] for each in types if "volume_transmitter" in each]
+        if self._settings.step == 0:
+            self._first_modulated = modulated
+        elif not self._is_live and modulated != self._first_modulated:  # A branch would begin a slice early.
+            raise unsupported("new parameters for a stdp_dopamine_synapse after Simulate, with --write-model")
         return types
 
     def _links(self, *roles: str) -> list[Link]:

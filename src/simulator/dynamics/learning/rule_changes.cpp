@@ -83,6 +83,8 @@ class RulePass {
 
   HWY_NOINLINE void prepare_lanes() {
     const std::size_t size = work_.used_lanes;
+    work_.entries[most_column_lanes] =
+        work_.entries[0];  // For pad(): another worker's target may be changing.
     if (rule_.state.reads_has_paired) std::fill_n(room_.has_paired.begin(), size, 0);
     if (modulation_ != nullptr) std::fill_n(room_.steps.begin(), size + lanes, 0);
     const std::byte* owns = batch_.base + batch_.synapses.address_bytes + sizeof(double);
