@@ -1,0 +1,48 @@
+"""A record that is large enough to be spread over the disks."""
+
+import shutil
+
+import pytest
+from cluster import Cluster
+
+# 40 million spikes, of a byte each.
+MODEL = """[simulation]
+duration_ms = 1600
+step_ms = 1.0
+[[population]]
+name = "E"
+size = 50000
+model = "iaf_psc_delta"
+params = { t_ref = 1.0, I_e = 10000.0 }
+[[projection]]
+source = 1
+target = 2
+rule = "one_to_one"
+delay = 10.0
+"""
+
+
+@pytest.mark.parametrize("saves", ["auto", "never"])
+def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(lab, saves):
+    (lab.path / "busy.toml").write_text(MODEL)
+    cluster = Cluster(lab, 4)
+    options = ("--threads", 1, "--checkpoint-every", saves)
+    runs = [cluster.run(each, *options, model="busy.toml") for each in cluster.all]
+    assert [run.end() for run in runs] == [0] * 4
+    digest = lab.report()["record_digest"]
+    spikes = lab.call("spikes", "run", "--neurons", 77).stdout
+    assert spikes.count("\n") == 800
+    segments = [sorted((lab.path / folder).glob("record/*.spikes")) for folder in cluster.folders]
+    sizes = [sum(file.stat().st_size for file in files) for files in segments]
+    assert min(sizes) > 0
+    assert sum(sizes[1:]) < 2.1 * sizes[0]
+    assert "--host-index 0" in lab.call("spikes", "disk2", expect=2).stderr
+
+    with segments[2][0].open("r+b") as file:
+        file.seek(100)
+        file.write(b"rotten")
+    shutil.rmtree(lab.path / "run")
+    cluster.resume_until(1600)
+    assert not segments[2][0].exists()
+    assert (lab.report()["first_step"], lab.report()["record_digest"]) == (1600, digest)
+    assert lab.call("spikes", "run", "--neurons", 77).stdout == spikes
