@@ -38,7 +38,7 @@ TEST(Nestml, NeuronsHaveTheReferencesBitsOnEveryLayoutAndVectorWidth) {
   const Model model = model_from(
       alpha_network(nestml_path("alpha")) +
           population("p", 75, plateau,
-                     "I_bias = 'uniform(100, 400)', noise = 200, tau_fall = 'uniform(0.01, 0.05)'") +
+                     "I_bias = 'uniform(100, 400)', noise = 200, tau_fall = 'uniform(10, 50)'") +
           population("q", 3, plateau, "I_bias = 400, is_adapting = false") +
           population("r", 2, nestml_path("alpha"), "I_e = 600") +
           projection("n", "p", "weight = 'normal(20, 80)'\nreceptor_type = 1") +
@@ -46,7 +46,7 @@ TEST(Nestml, NeuronsHaveTheReferencesBitsOnEveryLayoutAndVectorWidth) {
           stimulus("poisson_generator", "p", "rate = 300\nweight = 0.5\nreceptor_type = 3") +
           stimulus("noise_generator", "p", "std = 100") +
           "[[recorder]]\nname = 'm'\nmodel = 'multimeter'\ntarget = 'p'\ninterval = 0.7\n"
-          "record_from = ['V', 'I_slow', 'a__d', 'slow__X__distal']\n",
+          "record_from = ['V', 'I_slow', 'a__d', 'slow__X__tuft']\n",
       40);
   const Outcome reference = reference_outcome(model);
   EXPECT_GT(std::ranges::count_if(reference.record, [](Spike each) { return each.source >= 300; }), 100);
@@ -79,11 +79,68 @@ TEST(Nestml, ConditionsAndPortsAreChecked) {
       {inline_population(alpha, "pause = 3"), "unknown parameter of alpha_neuron 'pause'"},
       {population("n", 1, "missing.nestml", ""), "cannot read missing.nestml"},
       {population("n", 9, nestml_path("plateau"), "") + projection("n", "n", ""),
-       "needs a receptor_type from 1 to 3, for its ports proximal, distal, soma"}};
+       "needs a receptor_type from 1 to 3, for its ports proximal, tuft, soma"}};
   for (const auto& [text, message] : cases) {
     const std::string body = text;
     EXPECT_THAT([&] { check_neurons(model_from(body, 1)); }, ThrowsMessage<InputError>(HasSubstr(message)));
   }
+}
+
+std::string learning_network(const std::string& type, const std::string& params = "") {
+  return "[[synapse_type]]\nname = 'l'\n" + type + "\n" +
+         population("n", 150, "iaf_psc_exp", "I_e = 'uniform(370, 500)'" + params) +
+         projection("n", "n", "synapse_type = 'l'\nweight = 'uniform(5, 30)'\ndelay = 'uniform(0.5, 3)'") +
+         "[[recorder]]\nname = 'w'\nmodel = 'weight_sampler'\ntarget = 'n'\nsynapse_type = 'l'\ninterval = "
+         "100\n";
+}
+
+std::string rule(const std::string& text, const std::string& params = "") {
+  return fmt::format("model.text = '''{}'''\nparams = {{ {} }}", text, params);
+}
+
+TEST(Nestml, ACopyOfABuiltInRuleLearnsAsThatDoes) {
+  const std::string params = "lambda = 0.05, mu_plus = 0.4, tau_plus = 12, Wmax = 40";
+  const auto outcome = [](const std::string& text) { return simulate(model_from(text, 300), {}); };
+  const Outcome built_in =
+      outcome(learning_network("model = 'stdp_synapse'\nparams = {" + params + "}", ", tau_minus = 33"));
+  const Outcome copy = outcome(learning_network(rule(nestml_text("pair"), params + ", tau_minus = 33")));
+  EXPECT_EQ(copy.record, built_in.record);
+  ASSERT_EQ(copy.samples.size(), 3 * 150 * 8);
+  for (std::size_t i = 0; i < copy.samples.size(); ++i)
+    ASSERT_NEAR(copy.samples[i].value, built_in.samples[i].value, 1e-9);
+}
+
+TEST(Nestml, RulesHaveTheReferencesBitsOnEveryLayoutAndVectorWidth) {
+  const std::string decaying = edited(nestml_text("pair"), "after += 1", "after += 1\n        before = 0");
+  for (const std::string& type :
+       {rule(nestml_text("tagged"), "tau_x = 1"), rule(decaying, "mu_minus = 0.3")}) {
+    const Model model = model_from(learning_network(type), 300);
+    const Outcome reference = reference_outcome(model);
+    for_every_vector_target([&] { EXPECT_EQ(simulate(model, {}), reference); });
+    EXPECT_EQ(Trial(model).run_to(1213, {2, 3, 2}, 30).run_to(model.last_step, {3, 1, 1}).outcome, reference);
+  }
+}
+
+TEST(Nestml, AWeightThatChangesItsSignStopsTheRun) {
+  const Model model =
+      model_from(learning_network(rule(edited(nestml_text("tagged"), "max(0.0, w - rate)", "w - 9"))), 300);
+  const auto fails = ThrowsMessage<InputError>(HasSubstr("if a weight changes its sign"));
+  EXPECT_THAT([&] { simulate(model, {}); }, fails);
+  EXPECT_THAT([&] { reference_outcome(model); }, fails);
+}
+
+TEST(Nestml, ATargetKeepsOneTimeConstantForItsTrace) {
+  const auto check = [](const std::string& other, const std::string& params) {
+    check_neurons(model_from(learning_network(rule(nestml_text("tagged")), params) +
+                                 "[[synapse_type]]\nname = 'o'\n" + other + "\n" +
+                                 projection("n", "n", "synapse_type = 'o'"),
+                             1));
+  };
+  EXPECT_THAT([&] { check(rule(nestml_text("pair")), ""); },
+              ThrowsMessage<InputError>(HasSubstr("25 and 20 ms")));
+  EXPECT_THAT([&] { check("model = 'stdp_synapse'", ""); },
+              ThrowsMessage<InputError>(HasSubstr("needs a tau_minus of 25 ms")));
+  check("model = 'stdp_synapse'", ", tau_minus = 25");
 }
 
 }  // namespace

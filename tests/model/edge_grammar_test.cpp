@@ -267,7 +267,7 @@ std::string with_column(std::string_view title, std::string_view cell) {
 TEST_F(EdgeGrammar, IgnoresNoParameterOfAnySynapseModel) {
   std::vector<std::string_view> titles = {"Wmax",    "U.1",           "mu_plus",
                                           "tau_psc", "receptor_type", "synapse_model"};
-  for (const SynapseModel& model : synapse_models)
+  for (const SynapseModel& model : synapse_models())
     for_each_parameter(model, [&](std::string_view name, auto...) { titles.push_back(name); });
   for (const std::string_view title : titles) {
     for (const char* type : {"static_synapse", "tired"}) {

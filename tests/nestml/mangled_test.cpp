@@ -8,6 +8,7 @@
 #include "nestml/texts.hpp"
 #include "simulator/equations/neuron_equations.hpp"
 #include "simulator/nestml/neuron.hpp"
+#include "simulator/nestml/synapse.hpp"
 #include "simulator/nestml/tokens.hpp"
 
 namespace spikemux::sim::test {
@@ -101,6 +102,16 @@ void run_neuron(const std::string& text) {
   EXPECT_EQ(evaluate(step, std::vector<double>(step.reads.size())).size(), model->equations->variables + 1);
 }
 
+void run_synapse(const std::string& text) {
+  const auto rule = nestml::define_synapse({"m", text}, 0.1).rule;
+  if (!rule) return;
+  const DefinedSynapse model(rule);
+  Learned synapse = {1, 0};
+  model.at_target_spike(synapse, {1, 1});
+  model.at_source_spike(synapse, {1, 1, 1});
+  EXPECT_GE(synapse.weight * model.compiled.bound.value_or(1), 0);
+}
+
 void try_mangled(const std::vector<std::string>& names, void (*run)(const std::string&)) {
   const char* asked = std::getenv("SPIKEMUX_NESTML_CASES");
   const long cases = asked != nullptr ? std::strtol(asked, nullptr, 10) : 1500;
@@ -122,6 +133,7 @@ void try_mangled(const std::vector<std::string>& names, void (*run)(const std::s
 }
 
 TEST(MangledNestml, NeuronsRunOrAreRefused) { try_mangled({"alpha", "plateau"}, run_neuron); }
+TEST(MangledNestml, SynapsesRunOrAreRefused) { try_mangled({"pair", "tagged"}, run_synapse); }
 
 }  // namespace
 }  // namespace spikemux::sim::test

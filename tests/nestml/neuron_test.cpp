@@ -189,6 +189,8 @@ TEST(Nestml, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"peak > 0 pA", "peak > I_e", "onReceive is supported only if it adds"},
       {"get_weight(spikes, t)", "1", "only if it uses the weight"},
       {"V_m mV = -70 mV\n", "V_m mV = random_normal(0 mV, 1 mV)\n", "random_normal() is not supported here"},
+      {"-rise_ex / tau_syn_ex", "-rise_ex * 5 Hz", "29:9: the units here differ by a factor of 0.001"},
+      {"C_m pF", "C_m nF", "4:13: a declaration in nF is not supported"},
       {"I_ex' =", "inline a real = a\n        I_ex' = a +", "must not use itself"},
       {"I_ex' =", "kernel k = sin(t)\n        I_ex' = convolve(k, spikes) +",
        "the kernel 'k' is no short sum"},

@@ -158,8 +158,10 @@ void Edit::read_network(const Model& model) {
   for (const std::size_t at :
        SectionOrder(table, "synapse_type", model.synapse_types.size() - 1).replaced()) {
     SynapseTypeSpec& own = network.synapse_types[at + 1];
-    if (++type; type->name != own.name || type->model.index() != own.model.index())
+    if (++type; type->name != own.name || !are_one_model(type->model, own.model))
       table.refuse("a synapse type keeps its name and model");
+    if (as_defined(own.model) != nullptr && as_defined(own.model)->values != as_defined(type->model)->values)
+      table.refuse("a rule in NESTML cannot be edited");
     if (!own.schedule.empty() || !type->schedule.empty())
       table.refuse("a type with a schedule cannot be edited");
     if (!renewal_.synapse_types) keep_learned_ranges(network);

@@ -169,6 +169,41 @@ bool surely_valid(const Population& population) {
   });
 }
 
+/// A rule in NESTML has its own time constant for the target's trace, of which a neuron keeps only one.
+std::optional<double> tau_of_defined_rules(const Model& model, const Population& population, bool is_slow) {
+  const auto is_defined = [](const SynapseTypeSpec& type) { return as_defined(type.model) != nullptr; };
+  if (std::ranges::none_of(model.synapse_types, is_defined)) return {};
+  const NeuronParameter& parameter = is_slow ? Common::tau_minus_triplet : Common::tau_minus;
+  const std::size_t position = find_population(model.populations, population.neurons.first);
+  std::optional<double> wanted;
+  bool has_built_in = false;
+  for (const Projection& each : model.projections) {
+    const SynapseTypeSpec& type = model.synapse_types[each.type];
+    if (!learns(type) || overlap(each.targets, population.neurons) == 0 ||
+        (each.rule == Rule::from_file && !each.given_onto.contains(position)))
+      continue;
+    const DefinedSynapse* rule = as_defined(type.model);
+    has_built_in |= rule == nullptr && (!is_slow || reads_slow_trace(type));
+    if (rule == nullptr) continue;
+    const std::optional<double> tau = is_slow ? rule->compiled.tau_minus_triplet : rule->compiled.tau_minus;
+    if (tau && wanted && tau != wanted) {
+      throw InputError(
+          fmt::format("{}: the rules onto population '{}' give its trace the time constants {} and {} ms, "
+                      "but only one is supported",
+                      each.origin, population.name, *wanted, *tau));
+    }
+    if (tau) wanted = tau;
+  }
+  if (!wanted || !has_built_in) return wanted;
+  if (const ValueRange own = range_of(population.parameters.at(parameter.key));
+      own.low != wanted || own.high != wanted) {
+    throw InputError(fmt::format(
+        "{}: population '{}' needs a {} of {} ms, since a built-in rule and one in NESTML share that trace",
+        population.origin, population.name, parameter.name, *wanted));
+  }
+  return {};
+}
+
 }  // namespace
 
 void for_batches_of(NeuronRange neurons, const std::function<void(std::span<const SourceId>)>& visit) {
@@ -214,6 +249,11 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
     const Population& population = population_of(model, *first);
     const auto last =
         std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
+    if (const auto tau = tau_of_defined_rules(model, population, use == TraceUse::slow)) {
+      exponents.insert(exponents.end(), last - first, trace_exponent(model.step_ms, *tau));
+      first = last;
+      continue;
+    }
     const NeuronValue& value = use == TraceUse::adding && population.tau_minus_at_spikes
                                    ? *population.tau_minus_at_spikes
                                    : population.parameters.at(parameter.key);
@@ -228,6 +268,7 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
 
 void check_neurons(const Model& model) {
   for (const Population& population : model.populations) {
+    for (const bool is_slow : {false, true}) tau_of_defined_rules(model, population, is_slow);
     if (surely_valid(population)) continue;
     for_batches_of(population.neurons, [&](std::span<const SourceId> neurons) {
       checked_parameters(model, population, neurons);

@@ -107,6 +107,12 @@ Node Interpreter::converted(const Value& value, const Type& type, Place place) {
   if (from.has_dimension() && type.unit.has_dimension()) {
     const std::optional<double> factor = from.factor_to(type.unit);
     if (!factor) refuse(place, "the units here have different dimensions");
+    if (is_in_equation_ && *factor != 1 && node != zero) {
+      refuse(place,
+             "the units here differ by a factor of {}, which NESTML would drop in an equation; convert them "
+             "in an internal",
+             *factor);
+    }
     node = graph_.multiply(graph_.number(*factor), node);
   } else if (!from.has_dimension() && from.decades != type.unit.decades && from.decades != 0 &&
              node != zero) {
@@ -248,6 +254,7 @@ Value Interpreter::call_function(const Function& function, const Expression& cal
 
 std::vector<Rate> Interpreter::rates_of(const Equation& equation) {
   std::vector<Rate> rates;
+  is_in_equation_ = true;
   for (std::string name(equation.variable()); name != equation.name; name += '\'') {
     const auto variable = globals.find(name);
     if (variable == globals.end() || !variable->second.may_change)
@@ -256,9 +263,11 @@ std::vector<Rate> Interpreter::rates_of(const Equation& equation) {
     const Value rate = value_of(is_highest ? equation.value
                                            : Expression{Expression::Kind::name, equation.place, name + '\''});
     // NESTML only warns of another dimension, and then takes the number to be per ms.
-    const double factor = rate.type.unit.factor_to(variable->second.type.unit.over(milliseconds)).value_or(1);
-    rates.push_back({equation.place, name, graph_.multiply(graph_.number(factor), rate.node)});
+    const Type per_ms = {Kind::real, variable->second.type.unit.over(milliseconds)};
+    const bool fits = rate.type.unit.factor_to(per_ms.unit).has_value();
+    rates.push_back({equation.place, name, fits ? converted(rate, per_ms, equation.place) : rate.node});
   }
+  is_in_equation_ = false;
   return rates;
 }
 

@@ -94,6 +94,7 @@ class Interpreter {
   std::map<std::string_view, const Function*> functions_;
   Scope locals_;
   const Function* function_ = nullptr;
+  bool is_in_equation_ = false;
   Node active_ = one;
   std::size_t depth_ = 0;
   std::size_t work_ = 0;

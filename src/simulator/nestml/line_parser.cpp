@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <limits>
+#include <span>
 
 namespace spikemux::sim::nestml {
 namespace {
@@ -217,7 +218,13 @@ void LineParser::read_type(Declaration& declaration) {
   } else if (!accept("real")) {
     const std::size_t first = at_;
     declaration.type.unit = unit(false);
-    for (std::size_t i = first; i < at_; ++i) declaration.type_text += tokens_[i].text;
+    for (const Token& token : std::span(tokens_).subspan(first, at_ - first)) {
+      declaration.type_text += token.text;
+      // NESTML keeps such a value in NEST's unit, and then converts it again where it meets another.
+      if (Unit::named(token.text).value_or(Unit()).is_foreign())
+        refuse(token.place, "a declaration in {} is not supported; use ms, mV, pA, nS, pF or GOhm",
+               token.text);
+    }
   }
 }
 

@@ -182,9 +182,8 @@ class Builder {
   }
 
   void describe_model(const NeuronStep& step) {
-    if (step.receptors().size() > 1) {
-      for (const std::string& name : step.receptors()) made_.port_names.push_back(kept(name));
-    }
+    const std::vector<std::string>& ports = made_.equations.ports = step.receptors();
+    if (ports.size() > 1) made_.port_names.assign(ports.begin(), ports.end());
     NeuronModel& model = made_.model;
     model.name = kept(model_.name);
     model.number = defined_model_number;

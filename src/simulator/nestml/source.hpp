@@ -1,6 +1,7 @@
 // A NESTML model as a model file gives it.
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 namespace spikemux::sim::nestml {
@@ -12,5 +13,8 @@ struct Source {
 
   friend auto operator<=>(const Source&, const Source&) = default;
 };
+
+/// Of a file that is too long, only enough to refuse it. Throws InputError.
+std::string read_file(const std::filesystem::path& file);
 
 }  // namespace spikemux::sim::nestml

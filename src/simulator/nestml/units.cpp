@@ -1,5 +1,6 @@
 #include "simulator/nestml/units.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -44,6 +45,12 @@ std::optional<Unit> Unit::named(std::string_view name) {
     }
   }
   return {};
+}
+
+bool Unit::is_foreign() const {
+  return std::ranges::any_of(std::array{"ms", "mV", "pA", "nS", "pF", "GOhm"}, [&](const char* name) {
+    return factor_to(named(name).value()).value_or(1) != 1;
+  });
 }
 
 Unit Unit::times(const Unit& other) const {

@@ -13,6 +13,8 @@ struct Unit {
   Unit times(const Unit& other) const;
   Unit over(const Unit& other) const { return times(other.to_the(-1)); }
   Unit to_the(double exponent) const;
+  /// Whether NEST has another unit for this kind of quantity.
+  bool is_foreign() const;
   bool has_dimension() const { return powers != Unit().powers; }
   /// A number in this unit, times the result, is in the other. Empty if their dimensions differ.
   std::optional<double> factor_to(const Unit& other) const;

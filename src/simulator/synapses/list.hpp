@@ -19,6 +19,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/synapses/defined_synapse.hpp"
 #include "simulator/synapses/normalization.hpp"
 #include "simulator/synapses/static_synapse.hpp"
 #include "simulator/synapses/stdp_dopamine_synapse.hpp"
@@ -32,11 +33,11 @@
 
 namespace spikemux::sim {
 
-/// Stored runs know a model by its name, so the order is free.
+/// Stored runs know a model by its name, so the order is free, but for the last.
 using SynapseModel =
     std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse, BoundedStdpSynapse,
                  BoundedStdpSynapseHom, VogelsSprekelerSynapse, StdpTripletSynapse, StdpNnSymmSynapse,
-                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse, StdpDopamineSynapse>;
+                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse, StdpDopamineSynapse, DefinedSynapse>;
 
 /// The parameters for the sources' spikes after `start`. They differ in no time constant or initial value.
 struct RulePhase {
@@ -72,23 +73,39 @@ struct SynapseTypeSpec {
   std::optional<SourceId> transmitter = {};  ///< If its rule has a modulator: the volume_transmitter.
 };
 
-/// Each model with its defaults.
-inline constexpr auto synapse_models = []<class... Models>(std::variant<Models...> /*list*/) {
-  static_assert(
-      (((std::is_empty_v<Models> ? 0 : sizeof(Models)) == Models::parameters().size() * sizeof(double)) &&
-       ...),
-      "parameters() must name every member, or types that differ in it would pass for equal");
-  return std::array{SynapseModel(Models())...};
-}(SynapseModel());
+/// Each built-in model with its defaults.
+inline std::span<const SynapseModel> synapse_models() {
+  static const auto all = []<std::size_t... index>(std::index_sequence<index...> /*list*/) {
+    constexpr auto names_all = []<class Model>(Model /*model*/) {
+      return (std::is_empty_v<Model> ? 0 : sizeof(Model)) == Model::parameters().size() * sizeof(double);
+    };
+    static_assert((names_all(std::variant_alternative_t<index, SynapseModel>()) && ...),
+                  "parameters() must name every member, or types that differ in it would pass for equal");
+    return std::array{SynapseModel(std::in_place_index<index>)...};
+  }
+  (std::make_index_sequence<std::variant_size_v<SynapseModel> - 1>());
+  return all;
+}
+
+/// Null unless a user has defined it.
+inline const DefinedSynapse* as_defined(const SynapseModel& model) {
+  return std::get_if<DefinedSynapse>(&model);
+}
+
+/// Whatever their parameters.
+inline bool are_one_model(const SynapseModel& a, const SynapseModel& b) {
+  return a.index() == b.index() && (as_defined(a) == nullptr ||
+                                    as_defined(a)->definition->content == as_defined(b)->definition->content);
+}
 
 inline std::string_view name_of(const SynapseModel& model) {
   return std::visit([](const auto& synapse) { return synapse.name; }, model);
 }
 
 inline Plasticity plasticity_of(const SynapseTypeSpec& type) {
-  static constexpr auto by_model = []<class... Models>(std::variant<Models...> /*list*/) {
+  static constexpr auto by_model = []<class... Models>(const std::variant<Models...>* /*list*/) {
     return std::array{Models::plasticity...};
-  }(SynapseModel());
+  }(static_cast<const SynapseModel*>(nullptr));
   return by_model[type.model.index()];
 }
 inline bool learns(const SynapseTypeSpec& type) { return plasticity_of(type) == Plasticity::learning; }
@@ -99,8 +116,13 @@ template <class Model, class Visit>
 void for_each_parameter(Model& model, Visit visit) {
   std::visit(
       [&](auto& synapse) {
-        for (const auto& parameter : synapse.parameters())
-          visit(parameter.name, synapse.*parameter.member, parameter.condition);
+        if constexpr (requires { synapse.definition; }) {
+          for (std::size_t i = 0; i < synapse.values.size(); ++i)
+            visit(synapse.parameters()[i].name, synapse.values[i], SynapseCondition::none);
+        } else {
+          for (const auto& parameter : synapse.parameters())
+            visit(parameter.name, synapse.*parameter.member, parameter.condition);
+        }
       },
       model);
 }
@@ -160,9 +182,9 @@ inline std::optional<RuleState> declared_state(const SynapseTypeSpec& type) {
 }
 
 inline bool is_declared(const SynapseTypeSpec& type) {
-  static constexpr auto by_model = []<class... Models>(std::variant<Models...> /*list*/) {
+  static constexpr auto by_model = []<class... Models>(const std::variant<Models...>* /*list*/) {
     return std::array{DeclaredRule<Models>...};
-  }(SynapseModel());
+  }(static_cast<const SynapseModel*>(nullptr));
   return by_model[type.model.index()];
 }
 
@@ -190,7 +212,9 @@ inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
     return modulator->range.low < 0 ? modulator->range.low : modulator->range.high;
   std::optional<double> bound;
   visit_plastic(type, [&]<class Model>(const Model& synapse) {
-    if constexpr (Model::plasticity == Plasticity::learning) {
+    if constexpr (std::is_same_v<Model, DefinedSynapse>) {
+      bound = synapse.compiled.bound;
+    } else if constexpr (Model::plasticity == Plasticity::learning) {
       if constexpr (Model::is_bounded) bound = synapse.Wmax;
     }
   });

@@ -34,8 +34,9 @@ enum class SynapseCondition { none, fraction, not_zero, not_negative, time_const
 /// What a branch must know of a parameter.
 enum class SynapseRole {
   none,
-  initial,      ///< It is the value of some state at time 0.
-  sets_horizon  ///< The stdp_horizon() goes by it.
+  initial,       ///< It is the value of some state at time 0.
+  sets_horizon,  ///< The stdp_horizon() goes by it.
+  fixed          ///< It shapes a trace of a defined rule, and so cannot change.
 };
 
 template <class Model>

@@ -205,23 +205,35 @@ std::string overflow_message(const Model& model, Spike where) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
   }
+  const std::string of_rules =
+      std::ranges::any_of(model.synapse_types,
+                          [](const auto& type) { return as_defined(type.model) != nullptr; })
+          ? ". A rule in NESTML also stops a run if a weight changes its sign or is no longer a number"
+          : "";
   if (population.model->equations != nullptr) {
     return fmt::format(
-        "{} cannot be simulated further: a variable of {} is no longer a number or changes too fast, or its "
-        "input "
-        "is more than can be summed exactly (up to {:.3g}); check its equations, parameters and weights",
-        place, population.model->name, InputGrid(model).limit());
+               "{} cannot be simulated further: a variable of {} is no longer a number or changes too fast, "
+               "or its "
+               "input "
+               "is more than can be summed exactly (up to {:.3g}); check its equations, parameters and "
+               "weights",
+               place, population.model->name, InputGrid(model).limit()) +
+           of_rules;
   }
   if (population.model->may_fail) {
     return fmt::format(
-        "{} cannot be simulated further: its potential runs away or changes too fast, or its input is more "
-        "than can be summed exactly (up to {:.3g}); check its weights, currents and time constants",
-        place, InputGrid(model).limit());
+               "{} cannot be simulated further: its potential runs away or changes too fast, or its input is "
+               "more "
+               "than can be summed exactly (up to {:.3g}); check its weights, currents and time constants",
+               place, InputGrid(model).limit()) +
+           of_rules;
   }
   return fmt::format(
-      "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "
-      "bound",
-      place, InputGrid(model).limit());
+             "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown "
+             "without "
+             "bound",
+             place, InputGrid(model).limit()) +
+         of_rules;
 }
 
 }  // namespace spikemux::sim

@@ -20,7 +20,8 @@ double with_initial_weights(const Model& model, const Projection& projection) {
 
 double learned_range(const SynapseTypeSpec& type) {
   const std::optional<double> bound = bound_of(type);
-  const bool is_frozen = synapse_parameter(type.model, "lambda") == 0 && !type.normalization;
+  const bool is_frozen = synapse_parameter(type.model, "lambda") == 0 && !type.normalization &&
+                         as_defined(type.model) == nullptr;
   double range = bound && !is_frozen ? std::abs(*bound) : 0;
   if (!bound && type.normalization) range = type.normalization->goal;
   for (const RulePhase& phase : type.schedule)

@@ -1,6 +1,7 @@
 #include "simulator/dynamics/learning/rule_columns.hpp"
 
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/equations/rule_equations.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/learning/rule_columns.cpp"
@@ -34,6 +35,18 @@ HWY_NOINLINE void pass_sources_by(const Rule rule, RuleColumns& all, std::size_t
     all.weights[i] = synapse.weight;
     all.owns[i] = synapse.own;
   }
+}
+
+void pass_targets_by(const DefinedSynapse& rule, RuleColumns& all, std::size_t size) {
+  run_handler(rule.compiled.equations->at_target_spike, all.weights.data(), all.owns.data(),
+              {all.source_traces.values.data(), all.slow_target_traces.data()}, size);
+}
+
+void pass_sources_by(const DefinedSynapse& rule, RuleColumns& all, std::size_t size) {
+  run_handler(rule.compiled.equations->at_source_spike, all.weights.data(), all.owns.data(),
+              {all.source_traces.values.data(), all.second_source_traces.values.data(),
+               all.target_traces.values.data()},
+              size);
 }
 
 }  // namespace

@@ -107,11 +107,13 @@ class BranchLimits {
     const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
     if (!change.key.starts_with("params.")) return {};
     const std::string parameter = change.key.substr(change.key.find('.') + 1);
-    if ((parameter == "Wmax" || parameter == "Wmin") && reverses_weights(origin_, branch_, *change.now))
+    if ((as_defined(type.model) != nullptr || parameter == "Wmax" || parameter == "Wmin") &&
+        reverses_weights(origin_, branch_, *change.now))
       return {"the weights that the origin has learned need a Wmax of their own sign"};
     if (is_overruled(*change.now, parameter))
       return no_effect_since("its schedule has set another value by now");
     const SynapseRole role = role_of(type.model, parameter);
+    if (role == SynapseRole::fixed) return {"a rule in NESTML keeps the parameters that shape its traces"};
     if (role == SynapseRole::initial && learns(type))
       return {"that initial value would pair with spikes that the origin may have forgotten"};
     if (role == SynapseRole::initial && std::holds_alternative<TsodyksSynapse>(type.model))

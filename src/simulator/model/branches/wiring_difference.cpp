@@ -124,7 +124,7 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   for (std::size_t i = 0; i < origin.synapse_types.size(); ++i) {
     const SynapseTypeSpec& type = branch.synapse_types[i];
     differences.turn_to(fmt::format("{}: the synapse type {}", branch.file.string(), in_quotes(type.name)));
-    differences.require_same("model", origin.synapse_types[i].model.index() == type.model.index());
+    differences.require_same("model", are_one_model(origin.synapse_types[i].model, type.model));
     differences.require_same("volume_transmitter", origin.synapse_types[i].transmitter == type.transmitter);
   }
   for (std::size_t i = 0; i < origin.projections.size(); ++i) {

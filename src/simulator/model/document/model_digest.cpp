@@ -76,19 +76,23 @@ class Digester {
       (*this)(std::string_view("set"), each.are_columns, each.sources, each.targets, each.weights);
   }
   void add(SetWeights::Ids ids) { (*this)(ids.first, ids.last); }
-  void add(const SynapseTypeSpec& type) {
+  void add(const SynapseModel& model) {
+    if (const DefinedSynapse* own = as_defined(model)) return (*this)(own->definition->content, own->values);
     // Up to release 0.8.2, a model and its first five parameters went by their positions.
     constexpr std::array<std::string_view, 6> numbered = {"static_synapse",      "tsodyks2_synapse",
                                                           "stdp_pl_synapse_hom", "tsodyks_synapse",
                                                           "stdp_synapse",        "stdp_synapse_hom"};
-    const std::size_t number = std::ranges::find(numbered, name_of(type.model)) - numbered.begin();
+    const std::size_t number = std::ranges::find(numbered, name_of(model)) - numbered.begin();
     const std::size_t released_parameters = number < numbered.size() ? 5 : 0;
-    number < numbered.size() ? add(number) : add(name_of(type.model));
+    number < numbered.size() ? add(number) : add(name_of(model));
     std::size_t position = 0;
-    for_each_parameter(type.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
+    for_each_parameter(model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
       if (position++ < released_parameters) return add(value);
-      if (value != synapse_parameter(synapse_models[type.model.index()], name)) (*this)(name, value);
+      if (value != synapse_parameter(synapse_models()[model.index()], name)) (*this)(name, value);
     });
+  }
+  void add(const SynapseTypeSpec& type) {
+    add(type.model);
     if (type.transmitter) (*this)(std::string_view("volume_transmitter"), *type.transmitter);
     for (const RulePhase& phase : type.schedule)
       (*this)(std::string_view("phase"), phase.start, SynapseTypeSpec{"", phase.model});

@@ -26,7 +26,7 @@ std::string in_utf8(std::string text) {
 }
 
 std::optional<std::string> text_of(const std::filesystem::path& file) try {
-  return in_utf8(read_nestml_file(file));
+  return in_utf8(nestml::read_file(file));
 } catch (const InputError&) {
   return {};
 }

@@ -40,7 +40,7 @@ const std::map<std::string, std::string_view>& known_names() {
       names[std::string(name)] = name;
     };
     std::ranges::for_each(edge_columns, add);
-    for (const SynapseModel& model : synapse_models) for_each_parameter(model, add);
+    for (const SynapseModel& model : synapse_models()) for_each_parameter(model, add);
     return names;
   }();
   return known;

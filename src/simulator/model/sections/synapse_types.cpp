@@ -2,6 +2,8 @@
 
 #include "simulator/model/sections/learning_protocol.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/nestml_source.hpp"
+#include "simulator/nestml/synapse.hpp"
 #include "simulator/neurons/parrot_neuron.hpp"
 
 namespace spikemux::sim {
@@ -21,10 +23,15 @@ double read_parameter(const Field& field, SynapseCondition condition) {
   return value;
 }
 
-SynapseModel read_model(const Field& name) {
+SynapseModel read_model(const Field& name, const ModelDraft& draft) {
+  if (names_nestml(name.node())) {
+    const auto rule =
+        nestml::define_synapse(read_nestml_source(name, draft.folder), draft.model.step_ms).rule;
+    return rule ? SynapseModel(DefinedSynapse(rule)) : StaticSynapse();
+  }
   std::vector<Named<SynapseModel>> models;
-  models.reserve(synapse_models.size());
-  for (const SynapseModel& model : synapse_models) models.emplace_back(name_of(model), model);
+  models.reserve(synapse_models().size());
+  for (const SynapseModel& model : synapse_models()) models.emplace_back(name_of(model), model);
   return name.choice("synapse model", models);
 }
 
@@ -41,7 +48,7 @@ void refuse_misplaced(const Table& params) {
 }
 
 void read_parameters(const Table& params, SynapseModel& model) {
-  refuse_misplaced(params);
+  if (as_defined(model) == nullptr) refuse_misplaced(params);
   if (const auto field = params.find("volume_transmitter"))
     field->refuse("volume_transmitter is a key of the synapse type, beside params");
   Names names;
@@ -50,6 +57,7 @@ void read_parameters(const Table& params, SynapseModel& model) {
   for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
     if (const auto field = params.find(name)) value = read_parameter(*field, condition);
   });
+  if (auto* defined = std::get_if<DefinedSynapse>(&model)) defined->compile();
   if (const auto* synapse = std::get_if<TsodyksSynapse>(&model);
       synapse != nullptr && synapse->x + synapse->y > 1)
     params.refuse(fmt::format("x ({}) and y ({}) must add up to at most 1", synapse->x, synapse->y));
@@ -64,7 +72,7 @@ SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
   const auto parent = table.find("copy_of");
   const auto model = table.find("model");
   if (parent.has_value() == model.has_value()) table.refuse("a synapse type needs either model or copy_of");
-  if (model) return read_model(*model);
+  if (model) return read_model(*model, draft);
   if (!draft.synapse_types.contains(parent->text())) {
     parent->refuse(fmt::format("copy_of must name a synapse type declared above, or {}; there is no {} yet",
                                built_in_type, in_quotes(parent->text())));

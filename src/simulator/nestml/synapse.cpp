@@ -1,0 +1,335 @@
+// Finds the place of each of a synapse's variables among those that learning_rule.hpp has.
+#include "simulator/nestml/synapse.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <set>
+
+#include "simulator/equations/compile.hpp"
+#include "simulator/equations/forms.hpp"
+#include "simulator/equations/rule_equations.hpp"
+#include "simulator/nestml/synapse_handlers.hpp"
+
+namespace spikemux::sim::nestml {
+namespace {
+
+using equations::Term;
+
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+/// A variable that only one side's spikes change, always alike. It is `jump` times a DeclaredTrace.
+struct Trace {
+  SynapseVariable variable;
+  Node jump = one;
+  Counting counting = Counting::all;
+};
+
+std::optional<Trace> as_trace(Graph& graph, const SynapseVariable& variable, Node after,
+                              Node after_other_side) {
+  if (after_other_side != variable.leaf || variable.decay == zero) return {};
+  const std::optional<equations::Affine> form = as_affine(graph, after, {&variable.leaf, 1});
+  if (!form || graph[form->rest].level > Level::parameter || form->rest == zero) return {};
+  const Node kept = form->factor_of(variable.leaf);
+  if (kept != zero && kept != one) return {};
+  return Trace{variable, form->rest, kept == one ? Counting::all : Counting::nearest};
+}
+
+bool is_bound(Op op) { return op == Op::min || op == Op::max; }
+
+/// The terms among which selections and bounds choose a value.
+struct Outcomes {
+  std::set<Node> terms;
+  std::set<Node> bounds;  ///< The numbers in min() and max().
+};
+
+Outcomes outcomes_of(Graph& graph, Node root) {
+  Outcomes found;
+  std::set<Node> seen;
+  for (std::vector<Node> open = {root}; !open.empty();) {
+    const Node node = open.back();
+    open.pop_back();
+    if (!seen.insert(node).second) continue;
+    const Term term = graph[node];
+    const auto [a, b, c] = term.operands;
+    const auto [number, other] = graph.constant(a) ? std::pair(a, b) : std::pair(b, a);
+    const Term inner = graph[other];
+    if (term.op == Op::select) {
+      open.insert(open.end(), {b, c});
+    } else if (is_bound(term.op) && graph.constant(number)) {
+      found.bounds.insert(number);
+      open.push_back(other);
+    } else if (term.op == Op::multiply && graph.constant(number) &&
+               is_bound(inner.op)) {  // Wmax * min(1, ...)
+      const Node first = graph.multiply(number, inner.operands[0]);
+      open.push_back(graph.apply(inner.op, first, graph.multiply(number, inner.operands[1])));
+    } else {
+      found.terms.insert(node);
+    }
+  }
+  return found;
+}
+
+class Rule final : public RuleDefinition {
+ public:
+  Rule(std::string file, const Definition& model, SynapseHandlers handlers)
+      : file_(std::move(file)), all_(std::move(handlers)) {
+    name = model.name;
+    content = model.digest;
+    parameters = all_.parameters;
+    for (Node* leaf : {&own_, &source_, &second_source_, &target_, &slow_target_})
+      *leaf = all_.graph.leaf(Level::state);
+    sort_variables();
+    place_traces();
+    write_handlers();
+  }
+
+  CompiledRule compile(std::span<const double> values) const override {
+    return within_file(file_, [&] { return Specialized(*this, values).compile(); });
+  }
+
+ private:
+  /// The rule with numbers in place of its parameters.
+  class Specialized {
+   public:
+    Specialized(const Rule& rule, std::span<const double> values) : rule_(rule), graph_(rule.all_.graph) {
+      for (std::size_t i = 0; i < values.size(); ++i)
+        numbers_[rule.all_.parameter_leaves[i]] = graph_.number(values[i]);
+    }
+
+    CompiledRule compile() {
+      for (const Invariant& each : rule_.all_.invariants) {
+        if (number(each.holds) == 0)
+          refuse(each.place, "the parameters break the condition on {}", each.name);
+      }
+      CompiledRule made;
+      // Without a trace to pair with, the shortest horizon will do.
+      made.state.source = rule_.paired_ ? declared(*rule_.paired_) : DeclaredTrace{0.1};
+      if (rule_.unpaired_) made.state.second_source = declared(*rule_.unpaired_);
+      if (rule_.read_at_source_) {
+        made.tau_minus = of_target(*rule_.read_at_source_);
+        made.state.target = rule_.read_at_source_->counting;
+      }
+      if (rule_.read_at_target_) made.tau_minus_triplet = of_target(*rule_.read_at_target_);
+      made.state.has_slow_target = rule_.read_at_target_.has_value();
+      made.state.reads_has_paired = false;
+      if (rule_.kept_) made.state.own = number(rule_.kept_->initial);
+
+      const std::vector<Node> at_target = graph_.substitute(rule_.at_target_, numbers_);
+      std::vector<Node> at_source = graph_.substitute(rule_.at_source_, numbers_);
+      check_unpaired_spikes(at_target);
+      made.bound = bound_of({at_source[0], at_target[0]});
+      at_source[0] = guarded(at_source[0], made.bound.value_or(1) < 0);
+      const Node weight = rule_.all_.variables[0].leaf;
+      made.equations = std::make_shared<RuleEquations>(RuleEquations{
+          equations::compile(graph_, std::array{weight, rule_.own_, rule_.source_, rule_.slow_target_},
+                             at_target),
+          equations::compile(
+              graph_, std::array{weight, rule_.own_, rule_.source_, rule_.second_source_, rule_.target_},
+              at_source)});
+      return made;
+    }
+
+   private:
+    double number(Node node) { return graph_.constant(graph_.substitute({&node, 1}, numbers_)[0]).value(); }
+
+    DeclaredTrace declared(const Trace& trace) {
+      const SynapseVariable& variable = trace.variable;
+      const double decay = number(variable.decay), initial = number(variable.initial);
+      const double share = initial == 0 ? 0 : initial / number(trace.jump);
+      if (!(decay >= 0 && decay < infinity))
+        refuse(variable.place, "'{}' needs a time constant above 0", variable.name);
+      if (!(share >= 0 && share < infinity))
+        refuse(variable.place, "'{}' must begin with the sign of what a spike gives it", variable.name);
+      // A time constant that is written as a divisor keeps its digits.
+      Node tau = graph_.divide(one, variable.decay);
+      for (Node node = variable.decay; graph_[node].op == Op::negate || graph_[node].op == Op::divide;) {
+        const auto [a, b, unused] = graph_[node].operands;
+        if (graph_[node].op == Op::divide && std::abs(number(a)) == 1 && number(b) > 0) tau = b;
+        if (graph_[node].op == Op::divide) break;
+        node = a;
+      }
+      return {number(tau), share, trace.counting};
+    }
+
+    double of_target(const Trace& trace) {
+      const DeclaredTrace made = declared(trace);
+      if (made.initial != 0) refuse(trace.variable.place, "a target's trace must begin at 0");
+      return made.tau_ms;
+    }
+
+    /// One call stands for all of a target's spikes that come when the source's trace is 0. So a second call
+    /// must change nothing.
+    void check_unpaired_spikes(const std::vector<Node>& at_target) {
+      const std::vector<Node> unpaired = graph_.substitute(at_target, {{rule_.source_, zero}});
+      const std::array leaves = {rule_.all_.variables[0].leaf, rule_.own_};
+      bool repeats = false;
+      for (std::size_t i = 0; i < leaves.size(); ++i) {
+        std::size_t numbers = 0;
+        for (const Node term : outcomes_of(graph_, unpaired[i]).terms) {
+          const std::optional<equations::Affine> form = as_affine(graph_, term, {&leaves[i], 1});
+          const std::optional<double> kept =
+              form ? graph_.constant(form->factor_of(leaves[i])) : std::nullopt;
+          numbers += graph_.constant(term) ? 1 : 0;
+          repeats |= !graph_.constant(term) && !(kept && std::abs(*kept - 1) < 1e-14 && form->rest == zero);
+        }
+        repeats |= graph_.depends_on(unpaired[i], {&rule_.slow_target_, 1});
+        repeats |= i == 0 ? numbers > 0 && graph_.depends_on(unpaired[i], {&rule_.own_, 1}) : numbers > 1;
+      }
+      if (repeats) {
+        refuse(
+            rule_.all_.at_target,
+            "a change at each spike of the target is supported only if it fades with a trace of the source");
+      }
+    }
+
+    /// The largest number at which a handler holds the weight.
+    std::optional<double> bound_of(std::initializer_list<Node> weights) {
+      double lowest = 0, highest = 0;
+      for (const Node weight : weights) {
+        Outcomes outcomes = outcomes_of(graph_, weight);
+        outcomes.terms.merge(outcomes.bounds);
+        for (const Node node : outcomes.terms) {
+          const double value = graph_.constant(node).value_or(0);
+          if (!std::isfinite(value)) continue;
+          lowest = std::min(lowest, value);
+          highest = std::max(highest, value);
+        }
+      }
+      if (lowest < 0 && highest > 0)
+        refuse(rule_.all_.variables[0].place,
+               "weights that change their sign, from {} to {}, are not supported", lowest, highest);
+      return lowest == highest ? std::nullopt : std::optional(lowest + highest);
+    }
+
+    /// A weight that is no number or has the other sign becomes infinite, which stops the run.
+    Node guarded(Node weight, bool is_negative) {
+      const Node is_right =
+          graph_.apply(Op::less_or_equal, is_negative ? weight : zero, is_negative ? zero : weight);
+      return graph_.select(is_right, weight, graph_.number(is_negative ? -infinity : infinity));
+    }
+
+    const Rule& rule_;
+    Graph graph_;
+    equations::Substitution numbers_;
+  };
+
+  void fix_parameters_of(std::initializer_list<Node> nodes) {
+    const std::vector<Node> read = all_.graph.reached(nodes);
+    for (std::size_t i = 0; i < parameters.size(); ++i) {
+      if (std::ranges::binary_search(read, all_.parameter_leaves[i])) parameters[i].role = SynapseRole::fixed;
+    }
+  }
+
+  void sort_variables() {
+    for (const SynapseVariable& each : std::span(all_.variables).subspan(1)) {
+      if (each.is_constant()) {
+        values_[each.leaf] = each.initial;
+      } else if (const auto trace = as_trace(all_.graph, each, each.at_source, each.at_target)) {
+        of_source_.push_back(*trace);
+      } else if (const auto other = as_trace(all_.graph, each, each.at_target, each.at_source)) {
+        of_target_.push_back(*other);
+      } else if (kept_) {
+        refuse(each.place,
+               "beside its weight and its neurons' traces, a synapse may keep one variable, which is "
+               "'{}'; '{}' is one more",
+               kept_->name, each.name);
+      } else {
+        kept_ = each;
+        fix_parameters_of({each.decay});
+      }
+    }
+    const SynapseVariable& weight = all_.variables[0];
+    at_source_ = {weight.at_source, kept_ ? kept_->at_source : own_};
+    at_target_ = {weight.at_target, kept_ ? kept_->at_target : own_};
+  }
+
+  bool is_read(const Trace& trace, const std::vector<Node>& handler) const {
+    return std::ranges::binary_search(all_.graph.reached(handler), trace.variable.leaf);
+  }
+
+  void take_place(std::optional<Trace>& place, const Trace& trace, std::string_view limit) {
+    if (place) refuse(trace.variable.place, "{}, and '{}' is one more", limit, trace.variable.name);
+    place = trace;
+    fix_parameters_of({trace.variable.decay, trace.jump});
+  }
+
+  void place_traces() {
+    // A kept variable is stored as it was at the source's last spike, whose trace then tells how far it has
+    // fallen.
+    if (kept_ && kept_->decay != zero) {
+      paired_ = {*kept_, one, Counting::nearest};
+      paired_->variable.initial = one;
+      paired_->variable.leaf = all_.graph.leaf(Level::state);
+    }
+    for (const Trace& each : of_source_) {
+      if (is_read(each, at_target_))
+        take_place(paired_, each,
+                   "at a target's spike, one decaying variable of the source or the synapse can be read");
+    }
+    for (const Trace& each : of_source_) {
+      if (is_read(each, at_target_) || !is_read(each, at_source_)) continue;
+      take_place(paired_ ? unpaired_ : paired_, each, "a source may have two traces");
+    }
+    for (const Trace& each : of_target_) {
+      if (is_read(each, at_source_))
+        take_place(read_at_source_, each, "at a source's spike, one trace of the target can be read");
+      if (!is_read(each, at_target_)) continue;
+      if (each.counting == Counting::nearest)
+        refuse(each.variable.place,
+               "at its own spike, a target's trace can be read only if each spike adds to it");
+      take_place(read_at_target_, each, "at its own spike, one trace of the target can be read");
+    }
+  }
+
+  void write_handlers() {
+    Graph& graph = all_.graph;
+    const auto stand_for = [&](const std::optional<Trace>& trace, Node input,
+                               equations::Substitution values) {
+      if (trace) values[trace->variable.leaf] = graph.multiply(trace->jump, input);
+      return values;
+    };
+    const bool decays = kept_ && kept_->decay != zero;
+    if (kept_) values_[kept_->leaf] = decays ? graph.multiply(own_, source_) : own_;
+    if (decays) {
+      const std::optional<equations::Affine> form = as_affine(graph, at_target_[1], {&kept_->leaf, 1});
+      if (!form || form->rest != zero)
+        refuse(all_.at_target, "'{}' decays, so a target's spike may only multiply it or set it to 0",
+               kept_->name);
+      at_target_[1] = graph.multiply(form->factor_of(kept_->leaf), own_);
+    }
+    values_ = stand_for(unpaired_, second_source_, stand_for(paired_, source_, values_));
+    at_source_ = graph.substitute(at_source_, stand_for(read_at_source_, target_, values_));
+    at_target_ = graph.substitute(at_target_, stand_for(read_at_target_, slow_target_, values_));
+  }
+
+  std::string file_;
+  SynapseHandlers all_;
+  Node own_ = zero, source_ = zero, second_source_ = zero, target_ = zero,
+       slow_target_ = zero;  ///< The inputs.
+  std::vector<Trace> of_source_, of_target_;
+  std::optional<Trace> paired_, unpaired_;                ///< RuleState::source and second_source.
+  std::optional<Trace> read_at_source_, read_at_target_;  ///< Of the target.
+  std::optional<SynapseVariable> kept_;                   ///< Learned::own.
+  equations::Substitution values_;                        ///< Of the variables, by the inputs.
+  std::vector<Node> at_source_, at_target_;               ///< The new Learned.
+};
+
+}  // namespace
+
+bool is_synapse(const Source& source) {
+  return within_file(source.file, [&] { return source_handler(parse(source.text, source.name)) != nullptr; });
+}
+
+SynapseDescription define_synapse(const Source& source, double step_ms) {
+  return within_file(source.file, [&] {
+    const Definition model = parse(source.text, source.name);
+    SynapseHandlers handlers = work_out_handlers(model, step_ms);
+    SynapseDescription description = handlers.description;
+    if (!handlers.variables[0].is_constant())
+      description.rule = std::make_shared<Rule>(source.file, model, std::move(handlers));
+    return description;
+  });
+}
+
+}  // namespace spikemux::sim::nestml

@@ -1,0 +1,25 @@
+// From NESTML to a synapse model.
+#pragma once
+
+#include "simulator/nestml/source.hpp"
+#include "simulator/synapses/defined_synapse.hpp"
+
+namespace spikemux::sim::nestml {
+
+/// With what a script needs to know of its names.
+struct SynapseDescription {
+  std::shared_ptr<const RuleDefinition> rule;  ///< Null if the weight never changes.
+  std::string weight;                          ///< The variable's name.
+  double default_weight = 1;
+  std::vector<std::string> post_ports;
+  /// The parameters that no equation reads, with their defaults. One of them may stand for the delay.
+  std::vector<std::pair<std::string, double>> unread;
+  std::string delay;  ///< That one, if the model says so.
+};
+
+/// Whether the model passes on spikes with a weight. All these throw an InputError that names the file, the
+/// line and the column.
+bool is_synapse(const Source& source);
+SynapseDescription define_synapse(const Source& source, double step_ms);
+
+}  // namespace spikemux::sim::nestml
