@@ -115,7 +115,7 @@ class Model:
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
         return self._add("synapse_type", {"name": name, "model": model, **keys})
 
-    def add_population(self, name: str, size: int, model: str, **keys: Any) -> Table:
+    def add_population(self, name: str, size: int, model: str | Table, **keys: Any) -> Table:
         return self._add("population", {"name": name, "size": size, "model": model, **keys})
 
     def add_projection(

@@ -81,7 +81,13 @@ class CommandLine {
     add_plan();
     add_rehearse();
     add_positions();
-    add_command("models", "List the models with their parameters and defaults, as JSON", models);
+    CLI::App& catalog =
+        add_command("models", "List the models with their parameters and defaults, as JSON", models);
+    add_text(catalog, "FILE", "", "Those of a NESTML file, in place of the built-in ones",
+             [this](const std::string& text) { request_.model_file = text; });
+    catalog.add_option("--step", arguments_.step_ms, "For the Python package: the step in ms")
+        ->check(CLI::Range(0.001, 1000.0))
+        ->group("");
     const Command tasks = [](const Arguments&) {
       fmt::print(answers(), "{}\n", launch::read_task_environment().size);
       return launch::exit_finished;

@@ -23,6 +23,7 @@ struct Arguments {
   sim::WeightSummary summary;
   std::string recorder;
   std::string expression;
+  double step_ms = 0.1;
   std::optional<std::string> population;
   std::uint32_t sample_size = 256;
   std::uint64_t sample_seed = 0;

@@ -1,12 +1,16 @@
 // The command that lists the models. The Python package learns them from it.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
-#include "simulator/neurons/neuron_model.hpp"
+#include "simulator/equations/neuron_equations.hpp"
+#include "simulator/nestml/neuron.hpp"
+#include "simulator/nestml/synapse.hpp"
+#include "simulator/nestml/syntax.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
 #include "simulator/synapses/list.hpp"
 
@@ -47,15 +51,62 @@ Json describe(const sim::SynapseModel& model) {
   return {{"parameters", parameters}, {"state", state}, {"learns", sim::learns({"", model})}};
 }
 
+/// JSON has no infinite numbers.
+Json number(double value) { return std::isinf(value) ? Json(value < 0 ? "-inf" : "inf") : Json(value); }
+
+Json describe_defined(const sim::NeuronModel& model) {
+  Json all = describe(model);
+  all["state"] = Json::array();
+  for (const sim::NeuronParameter& each : model.parameters) {
+    if (std::isinf(each.default_value))
+      all["parameters"][std::string(each.name)] = number(each.default_value);
+    if (each.is_initial) all["state"].push_back(each.name);
+  }
+  all["ports"] = model.equations->ports;
+  return all;
+}
+
+Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
+  Json all =
+      describe(synapse.rule ? sim::SynapseModel(sim::DefinedSynapse(synapse.rule)) : sim::StaticSynapse());
+  for (auto& value : all["parameters"]) value = number(value.get<double>());
+  all["weight"] = synapse.weight;
+  all["default_weight"] = number(synapse.default_weight);
+  all["delay"] = synapse.delay;
+  all["post_ports"] = synapse.post_ports;
+  all["unread"] = Json::object();
+  for (const auto& [name, value] : synapse.unread) all["unread"][name] = number(value);
+  return all;
+}
+
+Json describe_file(const Path& file, double step_ms) {
+  sim::nestml::Source source = {file.string(), sim::nestml::read_file(file)};
+  Json all = {{"neurons", Json::object()}, {"synapses", Json::object()}};
+  for (const std::string& name :
+       sim::nestml::within_file(source.file, [&] { return sim::nestml::model_names(source.text); })) {
+    source.name = name;
+    if (is_synapse(source)) {
+      all["synapses"][name] = describe_defined(define_synapse(source, step_ms));
+    } else {
+      all["neurons"][name] = describe_defined(*define_neuron(source, step_ms, 0));
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
-int models(const Arguments& /*arguments*/) {
+int models(const Arguments& arguments) {
+  if (arguments.request.model_file) {
+    fmt::print(answers(), "{}\n", describe_file(*arguments.request.model_file, arguments.step_ms).dump(2));
+    return launch::exit_finished;
+  }
   Json all;
   for (const sim::NeuronModel& model : sim::neuron_models())
     all["neurons"][std::string(model.name)] = describe(model);
   for (const sim::StimulusModel& model : sim::stimulus_models())
     all["stimuli"][std::string(model.name)] = describe(model);
-  for (const sim::SynapseModel& model : sim::synapse_models)
+  for (const sim::SynapseModel& model : sim::synapse_models())
     all["synapses"][std::string(sim::name_of(model))] = describe(model);
   fmt::print(answers(), "{}\n", all.dump(2));
   return launch::exit_finished;

@@ -3,16 +3,18 @@
 import copy
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any
 
 from ..model import Table
 from ..nest_rules.demands import broken_demands
 from ..nest_rules.names import RECORDING_BACKENDS, is_nest_model
-from ..nest_rules.nodes import node_rules
-from ..nest_rules.synapses import synapse_rules
+from ..nest_rules.nodes import PORT_LIST, defined_neuron, node_rules
+from ..nest_rules.synapses import SynapseRules, defined_synapse, synapse_rules
 from ..nest_rules.values import ValueRules
 from .conversion import by_position, converted
 from .errors import NESTError, UnknownModelName, WrongObject, unaccessed, unsupported
+from .nestml_modules import definition_of
 from .parameters import Parameter
 from .settings import MS_PER_TIC, Settings
 
@@ -32,6 +34,38 @@ class NestModel:
     transmitter: int | None = None  # The id of a synapse model's volume_transmitter.
     weight_recorder: int | None = None  # Likewise.
 
+    @property
+    def in_file(self) -> Any:
+        """A neuron's `model` in a model file."""
+        return self.rules.definition or self.original
+
+    @cached_property
+    def as_synapse(self) -> SynapseRules:
+        definition = self.rules.definition
+        return defined_synapse(definition) if definition else synapse_rules()[self.original]
+
+    @property
+    def aliases(self) -> Mapping[str, str]:
+        return self.rules.definition.aliases if self.rules.definition else {}
+
+    def without_aliases(self, values: Any) -> Any:
+        if not self.aliases or not isinstance(values, Mapping):
+            return values
+        for alias, key in self.aliases.items():
+            if alias in values and key in values:
+                raise NESTError(f"{self.name}: give either {key} or {alias}")
+        return {self.aliases.get(key, key): value for key, value in values.items()}
+
+    @property
+    def has_port_list(self) -> bool:
+        return PORT_LIST in self.defaults and not self.rules.definition
+
+    @property
+    def named_ports(self) -> list[str]:
+        """Of a neuron in NESTML that has several, by their receptor_type less 1."""
+        names = self.rules.definition.description["ports"] if self.rules.definition else []
+        return names if len(names) > 1 else []
+
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""
         others = OTHER_SYNAPSE_KEYS + (OTHER_NEURON_KEYS if self.rules.role == "neuron" else ())
@@ -49,6 +83,8 @@ class NestModel:
         def known_value(key: str) -> Any:
             return None if isinstance(value := value_of(key), Parameter) else value
 
+        if self.rules.definition:  # The program checks its conditions.
+            return
         for text in broken_demands(self.original, self.rules.keys_in_nest, given, known_value):
             raise NESTError(f"{self.name}: {text}")
 
@@ -61,6 +97,11 @@ class NestModel:
             key: converted(key, by_position(value), self.defaults[key], key in self.rules.signed)
             for key, value in values.items()
         }
+
+
+def _defined_rules(source: Table, settings: Settings) -> ValueRules:
+    definition = definition_of(source, settings.file_ms(1))
+    return defined_synapse(definition).values if definition.is_synapse else defined_neuron(definition)
 
 
 class Catalog:
@@ -104,9 +145,22 @@ class Catalog:
         self.is_changed = True
         return self._models[name]
 
+    def install(self, name: str, source: Table, settings: Settings) -> None:
+        """`source` is a model of a NESTML module."""
+        known = self._models.get(name)
+        if is_nest_model(name) or (known and not known.rules.definition):
+            raise NESTError(f"there is already a model {name}")
+        rules = _defined_rules(source, settings)
+        if not known or known.rules.definition != rules.definition:
+            self._models[name] = NestModel(name, name, rules, rules.defaults())
+
     def move_to_grid(self, settings: Settings) -> None:
         """What a new resolution makes of the defaults in NEST."""
         for model in self._models.values():
+            if model.rules.definition and model.rules.role == "neuron":  # Its defaults may count steps.
+                model.rules = _defined_rules(model.rules.definition, settings)
+                model.defaults = model.rules.defaults()
+                continue
             tics = {
                 key: round(model.defaults[key] / MS_PER_TIC)
                 for key in model.defaults.keys() & {"delay", "dt"}

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.sections import rounds_of
-from ..nest_rules.synapses import synapse_rules
 from .catalog import Catalog, NestModel
 from .conn_spec import DEGREES, check_shape, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import converted, without_labels
@@ -154,9 +153,10 @@ class Connector:
             raise WrongType("syn_spec must be a string, a dict or CollocatedSynapses")
         given = {"synapse_model": syn_spec} if isinstance(syn_spec, str) else dict(syn_spec or {})
         synapse = self._catalog.synapse(given.pop("synapse_model", "static_synapse"))
+        given = synapse.without_aliases(given)
         for key in given.keys() & {"receptor", "rport"}:
             raise unaccessed(f"{key} in a syn_spec, which calls it receptor_type")
-        common = (*synapse_rules()[synapse.original].common, "weight_recorder")
+        common = (*synapse.as_synapse.common, "weight_recorder")
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
         with partly_done_if(lambda: np.ndim(given.get("synapse_label", 0))):  # Some may be right.

@@ -195,7 +195,7 @@ def _population(neurons: Neurons, recorded: int) -> Table:
         "name": neurons.name,
         "size": neurons.size,
         "first_id": neurons.first_node if neurons.first_node != neurons.first_id else None,
-        "model": neurons.model.original,
+        "model": neurons.model.in_file,
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
         "positions": neurons.layer and neurons.layer.keys,
         "params": neurons.params() or None,

@@ -183,6 +183,8 @@ def stimulus_of(model: NestModel, values: Table) -> Table:
 def recordables(model: NestModel) -> list[str]:
     if model.original in GENERATOR_RECORDABLES:
         return [GENERATOR_RECORDABLES[model.original]]
+    if model.rules.definition:
+        return list(model.rules.definition.description["recordables"])
     return neuron_recordables(model.original)
 
 

@@ -10,7 +10,7 @@ from ..model import Table
 from ..nest_rules.nodes import node_rules
 from ..toml_text import COMMENT, format_document
 from .model_files import content
-from .neurons import STATE
+from .neurons import state_of
 from .nodes import Nodes
 from .settings import Settings
 from .stimuli import Section, signals
@@ -52,13 +52,15 @@ def _patched(old: Table, new: Table, edit: Table) -> Table:
         return new
     before, now, patches = old["params"] or {}, new["params"] or {}, []
     for key in before | now:
-        pair = [each.get(key, node_rules()[new["model"]].carried[key]) for each in (before, now)]
+        pair = [
+            each[key] if key in each else node_rules()[new["model"]].carried[key] for each in (before, now)
+        ]
         if not all(isinstance(each, float) or getattr(each, "dtype", None) == np.float64 for each in pair):
             if not _are_alike({key: pair[0]}, {key: pair[1]}):
                 return new
         elif np.any(differs := pair[0] != pair[1]):
             places = np.flatnonzero(np.broadcast_to(differs, new["size"]))
-            if key in STATE or 2 * len(places) > new["size"]:
+            if key in state_of(new["model"]) or 2 * len(places) > new["size"]:
                 return new
             values = np.broadcast_to(pair[1], new["size"])[places]
             others = None if np.ndim(pair[0]) else pair[0]

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from .devices import Devices
-from .neurons import STATE, Neurons
+from .neurons import Neurons
 from .nodes import Ids, Nodes
 
 # The script itself applies a recorder's other values to the events.
@@ -32,7 +32,7 @@ def of_nodes(nodes: Nodes, ids: Ids, given: Iterable[Any]) -> list[Any]:
 
 def _of_neurons(neurons: Neurons, offsets: Ids, key: str) -> Any:
     value = neurons.values.get(key)
-    if key in STATE or (neurons.ports and key in neurons.ports.lists):
+    if key in neurons.state or (neurons.ports and key in neurons.ports.lists):
         return object()
     if isinstance(value, np.ndarray):
         return value[offsets]

@@ -12,7 +12,7 @@ import numpy as np
 from ..interrupts import handlers_put_off
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
-from ..nest_rules.synapses import has_transmitter, is_learning, synapse_rules
+from ..nest_rules.synapses import has_transmitter, is_learning
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .backends import default_options, foreign_keys
@@ -37,6 +37,7 @@ from .errors import (
 )
 from .kernel import changing_model, current, start
 from .layer_spec import read_layer
+from .nestml_modules import find_module
 from .node_status import facts_of, get_values
 from .pairs import shape_of
 from .parameters import Parameter, as_parameter
@@ -78,6 +79,10 @@ def GetKernelStatus(keys: Any = None) -> Any:
 
 def Install(module_name: str) -> None:
     """A module that is nowhere to be found is an error in NEST too, which libraries such as PyNN catch."""
+    if models := find_module(os.fspath(module_name)):
+        for name, source in models.items():
+            current().catalog.install(name, source, current().settings)
+        return
     folders = ["", *os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)]
     files = (os.path.join(folder, module_name + ending) for folder in folders for ending in ("", ".so"))
     if any(map(os.path.isfile, files)):
@@ -88,7 +93,7 @@ def Install(module_name: str) -> None:
 def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) -> None:
     """As in NEST, the copy stays if its defaults are wrong."""
     model = current().catalog.copy(existing, new)
-    _set_defaults(model, {} if params is None else _take_nodes(model, params))
+    _set_defaults(model, {} if params is None else _take_nodes(model, model.without_aliases(params)))
 
 
 def SetDefaults(model: str, params: Any, val: Any = None) -> None:
@@ -96,7 +101,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         raise WrongType("with val, params must be the name of one value")
     if val is not None or params != {}:
         found, values = current().catalog[model], params if val is None else {params: val}
-        values = _take_nodes(found, values)
+        values = _take_nodes(found, found.without_aliases(values))
         _require_single_values(found, values)
         # Nodes keep the defaults with which they were created.
         with changing_model(lambda: dict(found.defaults) if found.rules.role == "synapse" else None):
@@ -115,7 +120,7 @@ def Normalize(
 ) -> None:
     """NEST has no such function. It takes the keys of a model file's normalization, and None ends one."""
     found = current().catalog.synapse(model)
-    if not is_learning(synapse_rules()[found.original].model):
+    if not is_learning(found.as_synapse.in_file):
         raise NESTError(f"{model} does not learn, so its weights cannot be normalized")
     if interval is not None and (sum is None) == (mean is None):
         raise NESTError("a normalization needs either sum or mean")
@@ -129,7 +134,7 @@ def _take_nodes(model: NestModel, params: Any) -> Any:
     """Sets those defaults of a synapse model that are nodes, and returns the others."""
     if model.rules.role != "synapse" or not isinstance(params, Mapping):
         return params
-    others, in_file = dict(params), synapse_rules()[model.original].model
+    others, in_file = dict(params), model.as_synapse.model
     if has_transmitter(in_file) and "volume_transmitter" in others:
         node = _one_node(others.pop("volume_transmitter"), "volume_transmitter")
         if current().settings.step > 0 and model.transmitter not in (None, node):
@@ -189,7 +194,7 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
         model.check_demands(values, (model.defaults | values).get)
         if "delay" in values and kernel.settings.delay_steps(values["delay"]) < 1:
             raise NESTError(f"a delay must be at least the resolution, not {values['delay']}")
-    if PORT_LIST in values:
+    if PORT_LIST in values and model.has_port_list:
         checked_lists(model, values, values.get("tau_m", model.defaults.get("tau_m")))
     if "weight" in values and kernel.settings.step > 0:
         for link in kernel.connector.links:
@@ -231,6 +236,7 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     else:
         values |= {"synapse_model": model, "has_delay": True, "element_type": "synapse"}
         values["requires_symmetric"] = False
+        values |= {alias: values[key] for alias, key in found.aliases.items()}
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]
             values["num_connections"] = kernel.listing.total(links)

@@ -25,9 +25,16 @@ RECEPTOR_KEYS = ("receptor", "receptor_type", "rport")
 
 
 def keys_of(kernel: Kernel, link: Link) -> set[str]:
-    keys = {"source", "target", "synapse_model", "receptor", "target_thread", *link.values} - {
-        "receptor_type"
+    keys = {
+        "source",
+        "target",
+        "synapse_model",
+        "receptor",
+        "target_thread",
+        *link.values,
+        *link.synapse.aliases,
     }
+    keys.discard("receptor_type")
     if kernel.settings.step == 0:
         return keys
     return keys - (set(link.rules.state) - _readings(kernel, link).keys())

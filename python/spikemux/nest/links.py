@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.synapses import SynapseRules, is_learning, synapse_rules
+from ..nest_rules.synapses import SynapseRules, is_learning
 from .catalog import NestModel
 from .nodes import Ids
 from .overrides import Overrides
@@ -74,7 +74,7 @@ class Link:
 
     @property
     def learns(self) -> bool:
-        return is_learning(self.rules.model)
+        return is_learning(self.rules.in_file)
 
     @property
     def receptors(self) -> Any:
@@ -83,7 +83,7 @@ class Link:
 
     @property
     def rules(self) -> SynapseRules:
-        return synapse_rules()[self.synapse.original]
+        return self.synapse.as_synapse
 
     def rescale_at(self, step: int) -> None:
         """Only with a rescaling, even by 1, may a branch change how far weights of 0 can grow."""

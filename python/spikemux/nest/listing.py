@@ -143,7 +143,7 @@ class Listing:
         layers = {self._nodes.creation_of(int(ids[0])).layer for ids in ends}
         for each in self._nodes.populations:
             positions = each.layer.keys if each.layer and each.layer in layers else None
-            model.add_population(each.name, each.size, each.model.original, positions=positions)
+            model.add_population(each.name, each.size, each.model.in_file, positions=positions)
         model.document["projection"] = [
             # These populations have the default ports.
             projection_of(link, piece, self._nodes) | {"receptor_type": min(link.receptors, 1)}

@@ -1,6 +1,6 @@
 """The neurons of one `Create`, which become one population."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.nodes import PORT_LIST
+from ..nest_rules.definitions import Definition
 from ..nest_rules.sections import list_params, merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
@@ -21,7 +21,7 @@ from .parameters import Parameter
 from .ports import Lists, Ports
 from .settings import Settings
 
-# The values that a simulation changes.
+# Of the built-in models.
 STATE = (
     "V_m",
     "g_ex",
@@ -39,6 +39,11 @@ STATE = (
 MOST_DRAWN_AT_ONCE = 20_000
 
 
+def state_of(model: Any) -> Collection[str]:
+    """The values that a simulation changes, for a `model` of a model file."""
+    return list(model.description["state"]) if isinstance(model, Definition) else STATE
+
+
 class Neurons:
     """A value is a number for all, an array with one for each, or a Parameter that the program draws."""
 
@@ -50,7 +55,8 @@ class Neurons:
         self.name = name
         self.layer: Layer | None = None
         self.values = dict(model.defaults)
-        self.ports = Ports(model, size) if PORT_LIST in self.values else None
+        self.ports = Ports(model, size) if model.has_port_list else None
+        self.state = state_of(model.in_file)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
@@ -64,7 +70,7 @@ class Neurons:
             if isinstance(value, Parameter):
                 if is_whole and self.size > MOST_DRAWN_AT_ONCE:
                     value = value.with_law(value.law or expression_law(value.text))
-                if value.law and is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE):
+                if value.law and is_whole and (key in self.state or self.size > MOST_DRAWN_AT_ONCE):
                     value = value.with_draws(settings.draws("value", self.first_id))
                 elif is_whole and value.is_random and settings.listed_draws.takes_laws:
                     value = self._drawn_beside_law(key, value, settings)
@@ -142,13 +148,23 @@ class Neurons:
     def params(self) -> Table:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""
         params = {}
-        for key, value in neuron_params(self.model.original, self.values).items():
+        rules = self.model.rules
+        if rules.definition:  # It gets all.
+            given = {key: self.values[key] for key in rules.carried}
+        else:
+            given = neuron_params(self.model.original, self.values)
+        for key, value in given.items():
             if self.ports and key in self.ports.lists:
                 continue
             value = merged(value.copy()) if isinstance(value, np.ndarray) else value
             if isinstance(value, Parameter) and value.law:
                 params[key] = value.law.file_value()
-            elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
+            elif (
+                rules.definition
+                or isinstance(value, np.ndarray)
+                or key in STATE
+                or value != rules.carried[key]
+            ):
                 params[key] = value
         if not self.ports:
             return params

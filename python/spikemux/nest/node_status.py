@@ -17,7 +17,7 @@ from .conversion import by_position, is_sequence, refuse_matrices, require_entri
 from .devices import Devices, recordables
 from .errors import Mistake, NESTError, WrongIndex, script_line, unaccessed, unsupported
 from .kernel import Kernel
-from .neurons import STATE, Neurons
+from .neurons import Neurons
 from .node_state import ARCHIVE, CALCIUM_KEYS, NEURON_STATE, is_unknown, neuron_state
 from .nodes import Creation, Ids
 from .parameters import Parameter
@@ -41,7 +41,10 @@ def facts_of(model: NestModel) -> Table:
     }
     if model.rules.role == "generator" and not sends_spikes(model.original):
         return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
-    if PORT_LIST in model.defaults:  # Those of a node follow its own list.
+    if model.rules.definition:  # NESTML gives a lone port a 1 here too, though it takes only 0.
+        names = model.rules.definition.description["ports"]
+        facts["receptor_types"] = {name.upper(): at + 1 for at, name in enumerate(names)}
+    if model.has_port_list:  # Those of a node follow its own list.
         return facts | ports.facts(model, len(model.defaults[PORT_LIST]))
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
@@ -49,7 +52,7 @@ def facts_of(model: NestModel) -> Table:
 def keys_of(kernel: Kernel, node: int) -> list[str]:
     creation = kernel.nodes.creation_of(node)
     keys = {*creation.model.defaults, *facts_of(creation.model), "global_id", "thread", "vp"}
-    keys -= {key for key in keys if is_unknown(kernel, key)}
+    keys -= {key for key in keys if is_unknown(kernel, key)} - creation.model.rules.carried.keys()
     if recording := kernel.recorders.of_node.get(node):
         keys = (keys | {"n_events", *ALL_KEYS}) - foreign_keys(recording.values)
     return sorted(keys)
@@ -84,11 +87,12 @@ def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
     settings, offsets = kernel.settings, ids - creation.first_node
-    if is_unknown(kernel, key):
+    is_carried = key in creation.model.rules.carried  # A model in NESTML may have its own Ca.
+    if is_unknown(kernel, key) and not is_carried:
         return None
     if isinstance(creation, Devices) and key in WAVE_STATE and creation.model.original in WAVE_MODELS:
         return kernel.waves.get(creation, offsets, key)
-    is_own = key in creation.model.defaults or key in EMPTY_HISTORY
+    is_own = (key in creation.model.defaults or key in EMPTY_HISTORY) and not is_carried
     if isinstance(creation, Neurons) and key in NEURON_STATE and is_own and settings.step > 0:
         return neuron_state(kernel, creation, offsets, key)
     if key in creation.model.defaults:
@@ -119,7 +123,9 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
     """Whether a Simulate has changed this value since the script last set it."""
-    return key in STATE and kernel.settings.step > 0 and not kernel.new_state.has_all(population, key)
+    return (
+        key in population.state and kernel.settings.step > 0 and not kernel.new_state.has_all(population, key)
+    )
 
 
 def as_indexed(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> Mapping[str, Any]:

@@ -48,7 +48,7 @@ class Nodes:
             self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
             self.creations.append(self.populations[-1])
             self.neurons += size
-            self.have_ports |= self.populations[-1].ports is not None
+            self.have_ports |= model.has_port_list or bool(model.named_ports)
         else:
             self.creations.append(Devices(model, self.size + 1, size, settings))
         self.creations[-1].layer = layer

@@ -50,6 +50,8 @@ class Preparation:
 
     def note_set(self, creation: Creation, values: Table) -> None:
         """Before the values change."""
+        if creation.model.rules.definition:  # NESTML's code works out its internals at each change.
+            return
         for key in OWN_PREPARED_KEYS.get(creation.model.original, PREPARED_KEYS):
             if key in values and key not in self._old.setdefault(creation, {}):
                 self._old[creation][key] = self._column(creation, key)

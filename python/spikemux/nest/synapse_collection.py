@@ -246,6 +246,11 @@ class SynapseCollection:
             if self._chosen is None
             else [link for link, _ in self._parts]
         )
+        for synapse in {link.synapse for link in links if link.synapse.aliases}:
+            if any(link.synapse.aliases != synapse.aliases for link in links):
+                break  # Another model has other names, so only NEST's own will do.
+            is_one = isinstance(given, Mapping)
+            given = synapse.without_aliases(given) if is_one else list(map(synapse.without_aliases, given))
         if not isinstance(given, Mapping):
             with self._setting(links, list(dict.fromkeys(key for each in given for key in each)), True):
                 self._set_each(given)
@@ -346,7 +351,9 @@ class SynapseCollection:
                     f"reading values of {link.line} that have changed since this GetConnections"
                 )
             if key in link_status.keys_of(self._kernel, link):
-                values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
+                values[positions] = link_status.get_values(
+                    self._kernel, link, rows, link.synapse.aliases.get(key, key)
+                ).tolist()
         return list(values.tolist())
 
 

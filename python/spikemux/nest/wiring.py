@@ -77,7 +77,12 @@ class Wiring:
             common = {key: link.value(key) for key in link.rules.common if key in link.rules.parameters}
             params = dict(self._params[name]) | common
             if name != "static_synapse":
-                keys = {COMMENT: link.line, "name": name, "model": link.rules.model, "params": params or None}
+                keys = {
+                    COMMENT: link.line,
+                    "name": name,
+                    "model": link.rules.in_file,
+                    "params": params or None,
+                }
                 types.append(keys | self._normalization_keys(link) | _transmitter_keys(link))
         return types
 

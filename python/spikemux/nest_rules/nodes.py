@@ -9,6 +9,7 @@ from typing import Any
 
 from ..model import Table
 from ..program import known_models
+from .definitions import Definition
 from .values import ValueRules
 
 UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
@@ -105,6 +106,13 @@ def _neuron(model: str, parameters: Table) -> ValueRules:
     harmless = _NEURON_HARMLESS | _OWN_HARMLESS.get(model, {})
     reported = _NEURON_REPORTED | _OWN_REPORTED.get(model, set())
     return ValueRules("neuron", carried, harmless, _NEURON_FIXED | _OWN_FIXED.get(model, {}), reported)
+
+
+def defined_neuron(definition: Definition) -> ValueRules:
+    carried = definition.defaults()
+    harmless = {key: value for key, value in _NEURON_HARMLESS.items() if key not in carried}
+    reported = _NEURON_REPORTED | {"receptor_types"}
+    return ValueRules("neuron", carried, harmless, _NEURON_FIXED, reported, tuple(carried), definition)
 
 
 def _generator(carried: Table, harmless: Table, fixed: Table) -> ValueRules:

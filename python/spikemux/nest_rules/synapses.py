@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..program import known_models
+from .definitions import Definition
 from .values import ValueRules
 
 MOST_PARAMETER_SETS = 4096
@@ -46,11 +47,15 @@ _COMMON = {
 
 @dataclass(frozen=True)
 class SynapseRules:
-    model: str  # In a model file.
+    model: str  # In a model file, unless it is in NESTML.
     parameters: tuple[str, ...]  # Of a synapse type.
     common: tuple[str, ...]  # The values that all connections share, and so follow the model's defaults.
     values: ValueRules
     state: tuple[str, ...]  # The parameters that a Simulate changes.
+
+    @property
+    def in_file(self) -> str | Definition:
+        return self.values.definition or self.model
 
 
 @cache
@@ -76,8 +81,23 @@ def synapse_rules() -> dict[str, SynapseRules]:
     return rules
 
 
-def is_learning(model: str) -> bool:
-    """By its name in a model file."""
+def defined_synapse(definition: Definition) -> SynapseRules:
+    """One whose weight never changes is a static_synapse."""
+    found = definition.description
+    unread = {key: float(value) for key, value in found["unread"].items()}
+    delay = unread.pop(found["delay"], 1.0)
+    parameters = {key: value for key, value in definition.defaults().items() if key != found["delay"]}
+    carried = {"weight": float(found["default_weight"]), "delay": delay, "receptor_type": 0, **parameters}
+    harmless = {key: value for key, value in unread.items() if key not in carried}
+    values = ValueRules("synapse", carried, harmless, _FIXED, _REPORTED, (*parameters, *harmless), definition)
+    name = f"{definition['name']} in NESTML" if found["learns"] else "static_synapse"
+    return SynapseRules(name, tuple(parameters), (), values, tuple(found["state"]))
+
+
+def is_learning(model: str | Definition) -> bool:
+    """By its `model` in a model file."""
+    if isinstance(model, Definition):
+        return bool(model.description["learns"])
     return bool(known_models()["synapses"][model]["learns"])
 
 

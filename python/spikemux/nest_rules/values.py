@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
+from .definitions import Definition
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class ValueRules:
     fixed: Table = field(default_factory=dict)  # A model can express only their defaults.
     reported: frozenset[str] = frozenset()  # NEST's bookkeeping, which a script cannot set.
     signed: tuple[str, ...] = ()  # This model takes any number for these, whatever RANGES say.
+    definition: Definition | None = None  # If a script has defined it in NESTML.
 
     def defaults(self) -> Table:
         return self.carried | self.harmless | self.fixed

@@ -1,0 +1,43 @@
+"""Models that a script has defined in NESTML."""
+
+import json
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from ..errors import InputError
+from ..model import Table
+from ..program import call
+
+
+def describe_file(file: str, text: str, step_ms: float) -> dict[str, dict[str, Table]]:
+    """What the program says of the text's models, by kind and name."""
+    with tempfile.TemporaryDirectory() as folder:
+        copy = Path(folder, "model.nestml")
+        copy.write_text(text, encoding="utf-8")
+        try:
+            return dict(json.loads(call("models", copy, "--step", repr(step_ms))))
+        except InputError as error:
+            raise InputError(str(error).replace(str(copy), file)) from None
+
+
+class Definition(dict[str, Any]):
+    """The `model` of a section in a model file. Beside its keys, it has the program's description."""
+
+    def __init__(self, file: str, text: str, name: str, description: Table) -> None:
+        super().__init__(file=file, text=text, name=name)
+        self.description = description
+
+    @property
+    def is_synapse(self) -> bool:
+        return "weight" in self.description
+
+    @property
+    def aliases(self) -> dict[str, str]:
+        """A synapse's own names for NEST's weight and delay."""
+        own = {self.description.get(key): key for key in ("weight", "delay")}
+        return {name: key for name, key in own.items() if name and name != key}
+
+    def defaults(self) -> Table:
+        given = self.description["parameters"].items()
+        return {key: value if isinstance(value, bool) else float(value) for key, value in given}
