@@ -29,6 +29,7 @@ std::vector<Machine> SiteChoice::candidates_beside(std::span<const Machine> hold
   }
   std::ranges::sort(ranked);
   std::vector<Machine> sites;
+  sites.reserve(ranked.size());
   for (const auto& each : ranked) sites.push_back(each.second);
   return sites;
 }
@@ -36,7 +37,7 @@ std::vector<Machine> SiteChoice::candidates_beside(std::span<const Machine> hold
 std::vector<Machine> SiteChoice::to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const {
   if (std::ranges::count(holders, 0U) == 0) holders.push_back(0);
   if (ring_.are_enough(holders)) return {};
-  const std::vector<Machine> candidates = candidates_beside(holders, seed);
+  std::vector<Machine> candidates = candidates_beside(holders, seed);
   const auto suffice = [&](std::initializer_list<Machine> added) {
     std::vector<Machine> all = holders;
     all.insert(all.end(), added);
