@@ -56,12 +56,38 @@ The first disk is refilled by the collector, with 16 MB after each collection an
 
 ## Results
 
-`bench/record/old_record.py` measures them.
+`bench/record/old_record.py` ran eight launchers on 16 cores, with their folders in memory, and both programs at the same time. These are single runs on a machine with a load above 100, so trust the bytes more than the times.
+Each program kept its digest through all faults, and both gave the same number of spikes. A spike takes one byte. 1e10 spikes were not run, for lack of room and time.
+
+| | 0.8.2, 1e7 | 0.8.2, 1e9 | Now, 1e7 | Now, 1e9 |
+| --- | ---: | ---: | ---: | ---: |
+| A killed rank, s | 0.38 | 1.03 | 0.23 | 0.44 |
+| Again, s | 0.44 | 4.93 | 0.18 | 0.28 |
+| MB that all machines read for that | 56 | 4,096 | 46 | 166 |
+| A `resume`, s | 1.17 | 1.56 | 0.38 | 0.48 |
+| The fifth disk lost, s | 0.83 | 12.4 | 0.34 | 1.59 |
+| MB copied, and the most to one disk | 10 | 1,020 | 10 | 316, 90 |
+| The first disk lost, s | 0.79 | 12.8 | 0.34 | 2.02 |
+| MB copied before the run goes on, and the most to one disk | 10 | 1,020 | 10 | 253, 58 |
+| The finish after that, s | 0.09 | 0.84 | 0.09 | 4.89 |
+| One neuron, s | 0.31 | 3.80 | 0.10 | 0.98 |
+| All spikes, in binary, s | 0.07 | 6.66 | 0.13 | 4.55 |
+
+The last finish includes the refill of the first disk. What a recovery reads stays at 21 MB a machine, however long the record gets.
+
+One neuron out of 2e8 spikes took 0.5 to 0.6 CPU seconds, against 0.65 to 0.8. So nearly all of that gain comes from the cores, and little from decoding without branches.
+The export of all those spikes took 1.5 CPU seconds against 0.7, and on that loaded machine no less time. One thread formats the output, and the others wait for it.
+
+With 43,000 empty segments and their 43,000 copies in one folder, a `resume` started in 3.3 s, where 0.8.2 had taken 20 to 62 s on another occasion. Reading 300 segments took no longer than reading one, about 1.1 s, and 0.8.2 had taken 45 ms for each.
+Most of what is left is listing and sorting the names.
+
+The fault simulation has seeds with a tiny head and tiny stripes. Its reader had assumed that a recovery mends all damage, which no longer holds in the seeds that leave the record unread. The check at the finish is unchanged.
 
 ## What is left
 
 - **A recovery still lists the record's folder about 20 times.** That is all that grows with the age. Old segments in subfolders would end it, but need a new format, since 0.8.2 would take them for lost.
 - A fall back to a checkpoint of an earlier epoch than the proven one still decodes all spikes, though on all cores. The record's digest in the mark would end that.
+- Exports format their output on one thread.
 - A branch reads its origin's record on one thread, and copies it before it simulates.
 - A record that 0.8.2 wrote, or that grew on fewer than four disks, is read once and stays on its keepers.
 - A silent model collects only once for each save, so its first disk is mostly refilled at the finish.
