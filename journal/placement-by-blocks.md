@@ -50,6 +50,8 @@ shares. A share is met to about one block, so a very small one may be empty.
 
 ## Nothing is stored
 
+That holds until neurons move; see [shards](shards.md).
+
 A placement is a few numbers for each group, and follows from the model and the options. A checkpoint's parts name the id of every item, and
 hold the placement's digest only to tell whether a rank can read its own part. So blocks needed no change of a stored format, and the digests of the
 older placements are as they were.

@@ -53,3 +53,35 @@ The wanted 2.5 S need a scatter over the whole other half, at the risk of the la
 | Machines within 10% of the middle one count as equal | One slow machine no longer gives all others shares that are fitted to noise. |
 | A move to equal shares needs no margin | The margin of 10% kept [0.81 to 1.18](bugs/1580-equal-machines-keep-uneven-shares.md) for minutes. |
 | A loss of 15% that has lasted for 30 s moves at once | With a move of 100 s, a machine at half speed had to wait for about 280 s. Such moves are ten times their cost apart, since stolen time wanders. |
+
+## What was measured
+
+`bench/shares/faults.py` ran learning areas with one core for each machine, 16 links to a chain, and folders in memory. Other work loaded the 32 cores two to five times over, so the bytes say more than the times.
+Each row is one run, unless it has two figures. Times are from the fault until the run is where it was, without `--evict-after`. Within each model and duration, all runs had the same digests of record and weights. For the links of 10 MB/s, an undisturbed run had them too.
+
+| An eviction | Program | Sent, MB | By the busiest | Time lost, s |
+| --- | --- | ---: | ---: | ---: |
+| 8 machines with S = 143 MB, 100 MB/s | 0.8.2 | 1,966 | 509 | 20.5 |
+| | The table alone | 965 | 411 | 16.3 |
+| | And scattered copies | 524 | 180 | 19.5 |
+| The same at 10 MB/s | 0.8.2 | 1,998, 1,997 | 507, 507 | 98, 101 |
+| | Both | 553, 554 | 185 | 34, 34 |
+| 64 machines with S = 14 MB, 100 MB/s | 0.8.2 | 2,305 | 82 | 21.6 |
+| | Both | 231 | 16 | 17.7 |
+
+At 100 MB/s these small shares wait for the cores, and the times differ only by the load. A link of 10 MB/s carries one in 14 s, where the target's takes 87 s.
+
+Exactly the lost machine's neurons change their owner. **The wanted 2.5 S are missed:** eight machines sent 3.7 S, and 64 sent 17 S. The count is of all bytes on the links, and slices explain about 3 S.
+The rest was not taken apart. It includes the newest checkpoint, which every machine stores anew with its copy, the logged spikes, which all machines get, and the launchers' messages. Those grow with the machines, and weigh much beside 14 MB.
+
+A machine that came back with an empty disk cost 34 s at 10 MB/s, and 36 s with 0.8.2. Its own link must carry 2 S, so scattering gains nothing there.
+
+One of eight machines was stopped for half of the time. It shed shards after 35 s, and then had a share of 0.50. The load changed the pace by more than that, and gave the others 0.69 to 1.44. So neither the pace after a move nor equal shares were shown on real processes.
+
+## What is left
+
+- **Moves do not go on beside the simulation.** A move is a save, a build and a replay, in which only the moved shards are sent. It deletes nothing: the old links stay until their slices are stored again.
+  A machine that joins fetches its whole share, one link at a time between the stages of the replay. Fetching the next link beside a stage would hide up to half of that. To hide all, the joiner must get its links while the others still simulate.
+- **The builds.** Every rank whose shards change draws all its synapses again, and the others too, since the engine holds the placement. Stolen time wanders within minutes, so following it needs an engine that can add a block.
+- **One save's copy takes one path.** A slow pair of machines now holds up a quarter of the links, and not all. A file for each holder would use all four paths at once.
+- **The newest checkpoint** could stay in its old layout, as the links do.

@@ -88,5 +88,5 @@ The second way is the one to build next for slow networks, since it would bring 
 
 ## What is left
 
-- An eviction deals all neurons out anew, so every machine sends and receives a whole share, link by link and not beside the replay. Only a placement that leaves the survivors their neurons would end that.
+- An eviction deals all neurons out anew, so every machine sends and receives a whole share, link by link and not beside the replay. [A table of shards](shards.md) has since ended that.
 - The pending input takes 9 bytes a sum, and its copy sets the period of the checkpoints on such a network.

@@ -72,6 +72,8 @@ On the real program, 70 drawn clusters lost 276 racks or pairs of disks, and no 
 
 Two things that 0.8.1 did now give way to room: three files on three hosts, and outlasting a half of today's list that reaches across evicted machines. Such a half is no rack.
 
+From eight machines on, slices are now [scattered](shards.md#scattering-the-copies) around the opposite place.
+
 ## Requests to a shared folder
 
 These are the calls of 16 machines that share a folder, as `strace` counted them for `cortex_small`.
