@@ -46,3 +46,11 @@ And a launcher whose ranks failed just after it had followed another into the fu
 
 It cannot evict. Every start or recovery that lacks a disk needs `--accept-missing-disks`, and is only as right as that word. If all its disks are old and of one time, it goes on from there.
 0.8.2 caught some of the last case by inodes and `/dev/shm`, and none of it after a reboot from images.
+
+## Figures
+
+The change took 2,165 lines out of `launch` and `checkpoint`, which had 40,526, and 400 more out of `base` and the public headers. That is still above the 37,155 of 0.8.2:
+the witness, its stores and the other work of this release had added 3,400. A save costs [what it did](witness.md#what-it-costs); without a witness it has one barrier less.
+
+After the deletion, 10,000 histories of the fault simulation (`--first 2000000000`) lost no reported step and never had two sides that both saved. They met 49,833 faults and 11,783 refusals.
+Of 600 successions of the launchers, the witness refused 137, and all 137 lose steps when they are played without it.

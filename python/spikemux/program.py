@@ -40,6 +40,7 @@ SWITCHES = {
     "disk_budget": {False: "none"},
     "evict_after": {False: "never"},
     "racks": {False: "none"},
+    "spares": {False: "0"},
     "trace": {False: "off"},
 }
 # ... and these cannot be turned off.

@@ -15,6 +15,12 @@ MachineSet all_machines(Machine count) {
   return all;
 }
 
+MachineSet united(const MachineSet& some, const MachineSet& others) {
+  MachineSet all;
+  std::ranges::set_union(some, others, std::back_inserter(all));
+  return all;
+}
+
 MachineSet without(const MachineSet& machines, const MachineSet& left_out) {
   MachineSet rest;
   std::ranges::set_difference(machines, left_out, std::back_inserter(rest));

@@ -13,6 +13,7 @@ using MachineSet = std::vector<Machine>;
 
 bool contains(const MachineSet& machines, Machine machine);
 MachineSet all_machines(Machine count);
+MachineSet united(const MachineSet& some, const MachineSet& others);
 MachineSet without(const MachineSet& machines, const MachineSet& left_out);
 
 template <class Holds>

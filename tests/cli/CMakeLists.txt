@@ -31,7 +31,7 @@ endmacro()
 if(SPIKEMUX_SANITIZE)
   leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script majorities
             old_disks one_disk rejoining replaced_machines restarted_leader rivals starved_ranks upgraded_clusters)
-  leave_out(cut_links job_faults job_mounts launchers second_faults)
+  leave_out(cut_links job_faults job_mounts launchers second_faults spares)
 endif()
 if(SPIKEMUX_SANITIZE)
   leave_out(quotas room_for_slices)  # millions of synapses

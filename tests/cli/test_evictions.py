@@ -53,8 +53,6 @@ def test_an_evicted_machine_wakes_and_is_later_taken_back(lab: Lab, shared_folde
     go_on([runs[0], runs[2]])
     pause(runs[1], signal.SIGCONT)
     assert runs[1].end() == 3 and "was evicted" in runs[1].log
-    again = cluster.resume(1)
-    assert again.end() == 3 and "was evicted" in again.log
     go_on([runs[0], runs[2]])
     cluster.stop([runs[0], runs[2]])
     assert lab.report()["recoveries"] == 1

@@ -65,7 +65,7 @@ def a_stop_saves_one_step(evidence: Evidence) -> Violations:
 
 
 def evicted_machines_stay_out(evidence: Evidence) -> Violations:
-    """An evicted machine that wakes or is resumed says so and exits with 3. It never catches up."""
+    """An evicted machine that wakes says so and exits with 3. It never catches up."""
     history = evidence.history
     for eviction in history.faults(["eviction"]):
         lines = history.within(Line, eviction.begin, eviction.end)

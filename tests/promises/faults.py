@@ -309,23 +309,17 @@ class Faults:
 
     @contextlib.contextmanager
     def _evicted(self, machine: Machine) -> Iterator[None]:
-        """The machine crashes, sleeps, or has hanging ranks, and comes back once the others have gone on."""
-        sleepers = self._random.choice([[], machine.processes(), machine.ranks()])
-        told = machine.times_said("was evicted")
+        """The machine sleeps, or has hanging ranks, and wakes once the others have gone on."""
+        sleepers = self._random.choice([machine.processes(), machine.ranks()])
+        old = set(machine.processes())
         with self._logged("eviction", machines=[machine.index]):
-            if sleepers:
-                send(sleepers, signal.SIGSTOP)
-            else:
-                machine.crash()
+            send(sleepers, signal.SIGSTOP)
             self._site.evicted.append(machine)
             for _ in range(2):  # The first may be a save that was under way.
                 self._site.wait_for_a_new_save()
-            if sleepers:
-                send([pid for pid in sleepers if pid in machine.processes()], signal.SIGCONT)
-            else:
-                self._site.boot(machine)
-            wait_until(lambda: machine.times_said("was evicted") > told + 1, "an evicted machine to leave")
-            machine.crash()
+            send([pid for pid in sleepers if pid in machine.processes()], signal.SIGCONT)
+            wait_until(lambda: old.isdisjoint(machine.processes()), "an evicted machine to leave")
+            machine.crash()  # or its next command would be taken back
             yield
         self._site.evicted.remove(machine)
 

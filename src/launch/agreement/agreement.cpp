@@ -21,10 +21,13 @@ void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 /// still fail and need the machine, unless its ranks hang.
 bool evicts(const MemberState& state, Machine machine, const MemberState& its_state) {
   const bool hangs = !its_state.has_working_ranks || its_state.has_held_up > Duration();
-  const Generation& theirs = hangs ? state.history.latest() : state.history.ran;
-  if (contains(theirs.machines, machine)) return false;
-  if (its_state.terms) return its_state.has_command_of(state);
-  return its_state.run == 0 || its_state.run == state.run;
+  const History &theirs = state.history, &its = its_state.history;
+  if (contains(theirs.latest().machines, machine) || (!hangs && contains(theirs.ran.machines, machine)))
+    return false;
+  if (!its_state.terms) return its_state.run == 0 || its_state.run == state.run;
+  const bool has_just_come_in = its.latest().number > theirs.latest().number &&
+                                (its.ran == theirs.ran || its.ran.number > theirs.ran.number);
+  return its_state.has_command_of(state) && !has_just_come_in;
 }
 
 }  // namespace
@@ -34,8 +37,7 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::none:
       break;
     case Dismissal::evicted:
-      return "this machine was evicted, and the run has gone on without it; it can take part again when the "
-             "run is next resumed on all machines";
+      return "this machine was evicted, and the run has gone on without it; resume it to take part again";
     case Dismissal::outdated:
       return "the other machines have gone on without this one, or to a later command. If this machine was "
              "replaced, resume its successor instead. If it was not, give its command again if that is still "
@@ -43,6 +45,10 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of machines, or --host-index is "
              "wrong";
+    case Dismissal::run_finished:
+      return "the run has finished without this machine";
+    case Dismissal::run_stopped:
+      return "the run has stopped without this machine";
     case Dismissal::no_answer:
       return "no answer";
     case Dismissal::no_progress:
@@ -63,6 +69,7 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;
+  if (limits.evict_after) own_.takes_machines_in = !limits.needs_first;
 }
 
 void Agreement::wait() {
@@ -72,11 +79,13 @@ void Agreement::wait() {
 void Agreement::turn() {
   transport_.poll(*this);
   // Only now, since a message may tell of an epoch that the ranks have only just joined.
+  const Step saved = ranks_.saved;
   if (callbacks_.look_at_ranks) look_at_ranks();
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   find_disk_mates();
+  if (ranks_.saved != saved && saved != 0) take_machines_in();
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
@@ -102,6 +111,33 @@ void Agreement::find_disk_mates() {
   if (!own_.disk_mates.empty()) return;
   own_.disk_mates = those_of(all_machines(machine_count_),
                              [&](Machine each) { return each == self_ || callbacks_.shares_disk(each); });
+}
+
+MachineSet Agreement::outside() const {
+  return those_of(without(all_machines(machine_count_), own_.history.latest().machines),
+                  [&](Machine machine) {
+                    if (!own_.takes_machines_in || !is_heard(machine)) return false;
+                    const MemberState& state = states_.at(machine);
+                    return state.waits_outside && state.objection.empty() && state.stop == Stop::none;
+                  });
+}
+
+void Agreement::take_machines_in() {
+  History history = own_.history;
+  const Generation& present = history.ran;
+  if (!history.entered.empty() || present.machines.front() != self_ || own_.stop != Stop::none) return;
+  MachineSet machines = filled(present.machines, outside(), machine_count_ - limits_.spares);
+  if (machines == present.machines) return;
+  history.entered.push_back({present.number + 1, std::move(machines)});
+  enter(history);
+  for (const Machine machine : without(history.latest().machines, {self_})) tell(machine);
+}
+
+/// A command that differs from the run's is refused now, and not when the machine is needed.
+void Agreement::wait_outside(const MemberState& state) {
+  if (own_.waits_outside || state.terms.value().body.empty()) return;
+  if (callbacks_.check) callbacks_.check(*state.terms);
+  own_.waits_outside = has_waited_outside_ = true;
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {
@@ -189,6 +225,11 @@ void Agreement::on_message(Rank from, ByteView message) {
     silence.since_reading = 0;
     return own_.terms ? void() : request_stop(state->stop);
   }
+  if (state->phase == Phase::gone) {
+    if (has_waited_outside_ && !own_.terms)
+      dismissal_ = state->stop == Stop::none ? Dismissal::run_finished : Dismissal::run_stopped;
+    return;
+  }
   MemberState& known = states_[from];
   if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
     callbacks_.on_objection(from, state->objection);
@@ -217,7 +258,7 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
 bool Agreement::heeds_stop_of(Machine from, const MemberState& state) const {
-  if (!own_.terms) return !state.terms;
+  if (!own_.terms) return !state.terms && !state.waits_outside && !own_.waits_outside;
   if (!is_fellow(state) || !contains(own_.history.latest().machines, from)) return false;
   return own_.phase < Phase::running ? state.phase < Phase::running : ranks_.are_stuck();
 }
@@ -242,6 +283,9 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
+  if (!own_.terms && state.terms && state.takes_machines_in && evicts(state, self_, own_) &&
+      !own_.outdates(state))
+    return wait_outside(state);
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
@@ -255,6 +299,8 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (!own_.terms) {
     if (callbacks_.check) callbacks_.check(*state.terms);
     own_.terms = state.terms;
+    own_.waits_outside = false;
+    own_.takes_machines_in = state.takes_machines_in;
     own_.begun = std::max(own_.run == state.run ? own_.begun : 0, state.begun);
     own_.run = state.run;
     own_.attended = state.attended;
@@ -288,8 +334,9 @@ void Agreement::lead_or_follow(bool is_tick) {
 
 Eviction::Roll Agreement::call_roll() {
   Eviction::Roll roll;
+  roll.outside = outside();
   MachineSet silent;
-  for (const Machine machine : own_.history.ran.machines) {
+  for (const Machine machine : united(own_.history.ran.machines, own_.history.latest().machines)) {
     if (is_present(machine)) {
       roll.present.emplace_hint(roll.present.end(), machine, machine == self_ ? &own_ : &states_.at(machine));
       if (machine != self_ && silences_[machine].since_message > ticks_answering)
@@ -315,6 +362,10 @@ void Agreement::draft_terms(const States& present) {
   }
   own_.begun = own_.attended;
   own_.run = terms.run;
+  if (!terms.spares.empty()) {
+    enter({.ran = {1, without(all_machines(machine_count_), terms.spares)}});
+    own_.takes_machines_in = true;
+  }
   own_.terms = std::move(terms);
   tell_all_present();
 }
@@ -325,7 +376,7 @@ void Agreement::evict(const Eviction::Roll& roll) {
     return entry.second->evicting_leader.value_or(self_) < self_;
   };
   if (std::ranges::any_of(roll.present, follows_lower)) return eviction_.reset();
-  if (!eviction_) eviction_.emplace(own_, limits_);
+  if (!eviction_) eviction_.emplace(own_, limits_, machine_count_);
   const std::optional<History> proposal = eviction_->on_tick(roll);
   History history = own_.history;
   if (!proposal || !history.follow(*proposal)) return;
@@ -356,10 +407,18 @@ void Agreement::give_up() {
 void Agreement::make_calls() {
   // Ticks are the clock of a long wait, so a late one is made up for. A pause is not.
   next_tick_ = std::max(next_tick_ + tick, scheduler_.now() + tick / 2);
+  own_.waits_outside &= std::ranges::any_of(
+      states_, [&](const auto& entry) { return entry.second.terms && is_heard(entry.first); });
   const std::optional<Machine> led_by = leader();
   const bool is_active = this->is_active();
   const bool searches = is_active && led_by.value_or(self_) == self_;
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
+  // Another may have answered first, but only this one takes machines in.
+  if (own_.waits_outside && led_by) {
+    if (const Machine first = states_.at(*led_by).history.latest().machines.front();
+        first != *led_by && first != self_)
+      call(first);
+  }
   const auto follows_or_tests = [&](Machine machine) {
     return is_active && !searches &&
            (machine == led_by || contains(states_.at(led_by.value()).to_call, machine));
@@ -431,7 +490,8 @@ bool Agreement::is_active() const {
   if (ranks_.are_stuck() && own_.stop != Stop::none) return true;
   const auto wakes = [&](const auto& entry) {
     const auto& [machine, state] = entry;
-    return silences_[machine].since_call <= ticks_present && (machine > self_ || !state.has_working_ranks);
+    return silences_[machine].since_call <= ticks_present && !state.waits_outside &&
+           (machine > self_ || !state.has_working_ranks);
   };
   return limits_.evict_after && (ranks_.are_stuck() || std::ranges::any_of(states_, wakes));
 }
@@ -443,10 +503,11 @@ bool Agreement::is_reading(Machine machine) const {
 }
 
 bool Agreement::is_present(Machine machine) const {
-  if (machine == self_) return own_.has_working_ranks;
+  if (machine == self_) return own_.has_working_ranks && !own_.waits_outside;
   if (!is_heard(machine)) return false;
   const MemberState& state = states_.at(machine);
   if (own_.terms && state.terms && !own_.has_command_of(state)) return false;
+  if (!own_.terms && state.waits_outside) return false;
   return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state) &&
          !own_.outdates(state) && !state.outdates(own_);
 }
@@ -471,6 +532,25 @@ std::optional<Machine> Agreement::leader() const {
     if (is_present(machine) && !is_behind() && !stands_aside()) return machine;
   }
   return {};
+}
+
+void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, bool has_finished) {
+  struct Deaf final : Receiver {
+    void on_message(Rank /*from*/, ByteView /*message*/) override {}
+    void on_link(Rank /*peer*/) override {}
+  } deaf;
+  const MemberState last_word{.history = History::blank(transport.machines().processes()),
+                              .phase = Phase::gone,
+                              .stop = has_finished ? Stop::none : Stop::patient};
+  const Bytes message = last_word.encode(scheduler.now(), false);
+  const ByteView part = message;
+  for (const Machine machine : machines) transport.send(machine, {&part, 1});
+  for (const TimePoint end = scheduler.now() + 2 * tick; !machines.empty() && scheduler.now() < end;) {
+    transport.wait(tick / 10, false);
+    transport.poll(deaf);
+    std::erase_if(machines,
+                  [&](Machine each) { return transport.has_link(each) && transport.backlog(each) == 0; });
+  }
 }
 
 }  // namespace spikemux::launch

@@ -10,6 +10,9 @@
 // With --evict-after, the ranks never give up by themselves. The member does, by a clock that stands still
 // while its leader expects an eviction.
 //
+// A machine that the generation lacks may wait outside, without terms. It takes a lost one's place in the
+// eviction, or a free place right after a save, when a new generation costs no step.
+//
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
 #pragma once
@@ -26,11 +29,13 @@ namespace spikemux::launch {
 /// Why a member must leave.
 enum class Dismissal : std::uint8_t {
   none,
-  evicted,      ///< The run goes on in a generation without it.
-  outdated,     ///< It has missed an epoch, or its command has been followed by another.
-  displaced,    ///< Another machine has its place in the others' list.
-  no_answer,    ///< The timeout has passed, and nobody can be evicted.
-  no_progress,  ///< Likewise, the progress timeout.
+  evicted,       ///< The run goes on in a generation without it.
+  outdated,      ///< It has missed an epoch, or its command has been followed by another.
+  displaced,     ///< Another machine has its place in the others' list.
+  run_finished,  ///< While it waited outside.
+  run_stopped,   ///< Likewise.
+  no_answer,     ///< The timeout has passed, and nobody can be evicted.
+  no_progress,   ///< Likewise, the progress timeout.
 };
 
 /// For the user.
@@ -101,6 +106,8 @@ class Agreement final : private Receiver {
   void on_link(Rank peer) override;
   void look_at_ranks();
   void find_disk_mates();
+  void wait_outside(const MemberState& state);
+  void take_machines_in();
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
@@ -120,6 +127,7 @@ class Agreement final : private Receiver {
   void tell_all_present();
 
   MachineSet starved() const;
+  MachineSet outside() const;
   bool is_active() const;
   bool is_heard(Machine machine) const;
   bool is_reading(Machine machine) const;
@@ -145,7 +153,11 @@ class Agreement final : private Receiver {
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   Duration waited_for_silent_{};
   Duration waited_for_slow_{};
+  bool has_waited_outside_ = false;
   Dismissal dismissal_ = Dismissal::none;
 };
+
+/// Tells the machines that may wait outside that the run has ended. It takes a few ticks at most.
+void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, bool has_finished);
 
 }  // namespace spikemux::launch

@@ -13,12 +13,6 @@ constexpr Duration shortest_evict_after = std::chrono::seconds(1);
 /// Before it chooses an end of a cut link, they must also have called both, and told it.
 constexpr Duration time_to_find_cuts = std::chrono::seconds(3);
 
-MachineSet united(const MachineSet& some, const MachineSet& others) {
-  MachineSet all;
-  std::ranges::set_union(some, others, std::back_inserter(all));
-  return all;
-}
-
 bool can_all_follow(const History& history, const States& present) {
   return std::ranges::all_of(present, [&](const auto& entry) {
     return !contains(history.latest().machines, entry.first) ||
@@ -28,18 +22,26 @@ bool can_all_follow(const History& history, const States& present) {
 
 }  // namespace
 
-Eviction::Eviction(const MemberState& own, const Limits& limits)
+MachineSet filled(MachineSet machines, const MachineSet& outside, Machine places) {
+  for (const Machine machine : outside) {
+    if (machines.size() < places) machines = united(machines, {machine});
+  }
+  return machines;
+}
+
+Eviction::Eviction(const MemberState& own, const Limits& limits, Machine machine_count)
     : own_(own),
       evict_after_(std::max(limits.evict_after.value(), shortest_evict_after)),
       timeout_(limits.timeout),
       needs_first_(limits.needs_first),
+      places_(machine_count - limits.spares),
       cut_links_(needs_first_ ? 1 : 0) {}
 
 std::optional<History> Eviction::on_tick(const Roll& roll) {
   const Suspects suspects = find_suspects(roll);
   obstacle_ = suspects.all.empty()
                   ? Obstacle::none
-                  : propose_without(cut_links_.with_further_ends(suspects.all), roll.present).obstacle;
+                  : propose_without(cut_links_.with_further_ends(suspects.all), roll).obstacle;
   in_the_way_ = suspects.all;
   in_quorum_for_ = suspects.all.empty() || is_expected() ? in_quorum_for_ + tick : Duration();
   // Two leaders may have made different proposals. Uniting all is of no use
@@ -48,11 +50,11 @@ std::optional<History> Eviction::on_tick(const Roll& roll) {
   divided_for_ = must_unite ? divided_for_ + tick : Duration();
   const Duration time_to_settle = std::min(evict_after_, links_return_within);
   if (suspects.due.empty())
-    return divided_for_ > time_to_settle ? propose_without({}, roll.present).history : std::nullopt;
+    return divided_for_ > time_to_settle ? propose_without({}, roll).history : std::nullopt;
   // What too few miss says nothing: they may be the ones that are cut off.
   if (in_quorum_for_ < time_to_settle) return {};
   // A machine that fell silent just after the others must not be counted.
-  return roll.late.empty() ? propose_without(suspects.due, roll.present).history : std::nullopt;
+  return roll.late.empty() ? propose_without(suspects.due, roll).history : std::nullopt;
 }
 
 Eviction::Suspects Eviction::find_suspects(const Roll& roll) {
@@ -120,13 +122,14 @@ Eviction::Suspects Eviction::among_silent(MachineSet silent, Duration limit) {
 
 // A generation that has not yet run may have left out a machine that is back, and is needed now. But one that
 // would bring its cut link back stays out, or the ends of two cuts would take turns for ever.
-Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const States& present) const {
+Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const Roll& roll) const {
+  const States& present = roll.present;
   if (needs_first_ && contains(left_out, 0)) return {.obstacle = Obstacle::script};
   const History& history = own_.history;
   Generation next{.number = history.latest().number + 1, .machines = {}};
   MachineSet heard;
   bool has_simulated = false;
-  for (const Machine machine : without(history.ran.machines, left_out)) {
+  for (const Machine machine : without(united(history.ran.machines, history.latest().machines), left_out)) {
     const auto entry = present.find(machine);
     if (!without(cut_links_.cut_from(machine), left_out).empty()) continue;
     if (entry != present.end() || contains(history.latest().machines, machine))
@@ -136,7 +139,8 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const S
     heard.push_back(machine);
     has_simulated |= entry->second->has_simulated;
   }
-  const bool keeps_all = next.machines == history.ran.machines;
+  const bool keeps_all = std::ranges::includes(next.machines, history.ran.machines);
+  next.machines = filled(next.machines, roll.outside, places_);
   History proposal{history.ran, {std::move(next)}};
   if (!can_all_follow(proposal, present) || !(keeps_all || history.can_do_with(heard)))
     return {.obstacle = Obstacle::too_few};

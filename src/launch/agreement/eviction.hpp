@@ -13,7 +13,11 @@ struct Limits {
   Duration timeout = Duration::max();
   Duration progress_timeout = Duration::max();
   bool needs_first = false;  ///< The first machine has the run's script, so it is never evicted.
+  Machine spares = 0;        ///< So many machines of the list stay outside.
 };
+
+/// `machines` with the first of those `outside`, as far as there are `places`.
+MachineSet filled(MachineSet machines, const MachineSet& outside, Machine places);
 
 class Eviction {
  public:
@@ -22,10 +26,11 @@ class Eviction {
     States present;
     MachineSet reading;  ///< They answer, but have only begun to check their command.
     MachineSet late;     ///< They count as present, but have missed the last calls.
+    MachineSet outside;  ///< They wait for a place.
   };
 
   /// Keeps `own` by reference. `limits` must have an `evict_after`.
-  Eviction(const MemberState& own, const Limits& limits);
+  Eviction(const MemberState& own, const Limits& limits, Machine machine_count);
 
   /// Gives a history with the next generation, once the present one is to be given up.
   std::optional<History> on_tick(const Roll& roll);
@@ -60,12 +65,13 @@ class Eviction {
 
   Suspects find_suspects(const Roll& roll);
   Suspects among_silent(MachineSet silent, Duration limit);
-  Proposal propose_without(const MachineSet& left_out, const States& present) const;
+  Proposal propose_without(const MachineSet& left_out, const Roll& roll) const;
 
   const MemberState& own_;
   Duration evict_after_;
   Duration timeout_;
   bool needs_first_;
+  Machine places_;
   std::map<Machine, Times> times_;
   CutLinks cut_links_;
   Duration divided_for_{};

@@ -17,6 +17,7 @@ Generation get_generation(ByteReader& reader, Machine count) {
 }  // namespace
 
 bool History::can_do_with(const MachineSet& machines) const {
+  if (std::ranges::includes(machines, ran.machines)) return true;
   const auto is_outnumbered = [&](const Generation& earlier) {
     return 2 * without(earlier.machines, machines).size() < earlier.machines.size();
   };
@@ -37,8 +38,10 @@ bool History::follow(const History& other) {
   History changed = *this;
   changed.learn_that_it_ran(other.ran);
   if (changed.latest() != next) {
+    // Only one that knows who runs may add machines. A half that has lost would add itself.
+    const bool may_add = other.ran == changed.ran;
     if (next.number <= changed.latest().number || !changed.can_do_with(next.machines) ||
-        !std::ranges::includes(changed.ran.machines, next.machines))
+        !(may_add || std::ranges::includes(changed.ran.machines, next.machines)))
       return false;
     changed.entered.push_back(next);
   }

@@ -16,9 +16,10 @@ void for_each_number(State& state, Visit visit) {
 
 template <class State>
 auto flags_of(State& state) {
-  return std::array{&state.wants_answer,      &state.begins_run,      &state.missing_are_reading,
-                    &state.has_working_ranks, &state.had_other_disks, &state.gives_up,
-                    &state.has_simulated,     &state.stands_aside};
+  return std::array{&state.wants_answer,      &state.begins_run,        &state.missing_are_reading,
+                    &state.has_working_ranks, &state.had_other_disks,   &state.gives_up,
+                    &state.has_simulated,     &state.takes_machines_in, &state.waits_outside,
+                    &state.stands_aside};
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ struct Terms {
   TimePoint drafted = {};      ///< By this machine's clock. A message has the age.
   std::uint64_t revision = 0;  ///< Of the options. Those that a member has left behind bind nobody.
   std::uint64_t command = 0;   ///< Drawn at random. Each command has its own generations.
+  MachineSet spares = {};      ///< From the draft, for the first generation. Not sent.
 };
 
 enum class Phase : std::uint8_t {
@@ -28,7 +29,8 @@ enum class Phase : std::uint8_t {
   preparing,  ///< It has no terms yet, or is getting or loading the model.
   ready,      ///< It waits for the others to be so too.
   running,    ///< It has started its ranks.
-  ending      ///< They have written the report.
+  ending,     ///< They have written the report.
+  gone        ///< Its last word, to those that wait outside. With a `stop`, the run has not finished.
 };
 
 enum class Stop : std::uint8_t { none, patient, urgent };
@@ -41,9 +43,10 @@ struct RankHealth {
   Epoch joined = 0;              ///< The newest epoch in which they have joined all others.
   Epoch started = 0;             ///< The newest in which they have loaded their state too.
   bool had_other_disks = false;  ///< Not all machines shared this one's folder then.
-  std::uint64_t intervals = 0;   ///< It rises while they simulate.
-  bool are_working = true;       ///< None is paused.
-  bool are_starved = false;      ///< One is silent, but only waits for a core.
+  Step saved = 0;
+  std::uint64_t intervals = 0;  ///< It rises while they simulate.
+  bool are_working = true;      ///< None is paused.
+  bool are_starved = false;     ///< One is silent, but only waits for a core.
   bool are_held_up = false;
   bool miss_others = false;                 ///< Those that they wait for are silent, and not only slow.
   Duration waited = {};                     ///< See Liveness.
@@ -87,7 +90,9 @@ struct MemberState {
   std::optional<Machine> evicting_leader = {};
   Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
   bool gives_up = false;
-  MachineSet tried_in_vain = {};  ///< A half that could not go on, until the run has simulated again.
+  bool takes_machines_in = false;  ///< Those that its generation lacks may wait for a place.
+  bool waits_outside = false;      ///< It has no terms, and hears of such a generation.
+  MachineSet tried_in_vain = {};   ///< A half that could not go on, until the run has simulated again.
 
   // For CutLinks.
   MachineSet to_call = {};      ///< A leader's followers call these too, which may be ends of cut links.

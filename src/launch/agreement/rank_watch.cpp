@@ -15,6 +15,7 @@ constexpr Duration time_to_name_again = std::chrono::seconds(4);
 RankHealth RankWatch::look(TimePoint now) {
   RankHealth ranks{.started = highest_in(notes_, &RankNotes::started),
                    .had_other_disks = highest_in(notes_, &RankNotes::has_other_disks),
+                   .saved = highest_in(notes_, &RankNotes::saved_step),
                    .intervals = notes_.front().intervals,
                    .are_working = do_all_work(now),
                    .miss_others = highest_in(notes_, &RankNotes::misses_others),

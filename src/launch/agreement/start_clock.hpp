@@ -16,7 +16,7 @@ class StartClock {
   void look(const MemberState& own, const MachineSet& awaited, TimePoint now) {
     silence_ += std::min<Duration>(now - std::exchange(looked_, now), 2 * tick);
     const bool is_news = awaited.size() < std::exchange(awaited_, awaited).size();
-    if (is_news || (own.terms ? awaited.empty() : own.missing_are_reading)) note_news();
+    if (is_news || own.waits_outside || (own.terms ? awaited.empty() : own.missing_are_reading)) note_news();
     lost_ = without(lost_, without(lost_, awaited));
     if (lost_.empty()) lost_ = awaited;
   }

@@ -106,7 +106,7 @@ class RankRun {
                        job_.model.last_step,
                        checkpoint_policy(job_.settings, job_.model.step_ms),
                        origin_to_load(job_.manifest),
-                       job_.evicted.empty(),
+                       job_.evicted.empty() || consent.lost_steps,
                        label_of(job_.manifest),
                        consent.lost_steps,
                        /*needs_final_state=*/false,

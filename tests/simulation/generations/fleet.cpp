@@ -204,6 +204,7 @@ void Fleet::save(const Generation& generation) {
     Node& node = nodes_[machine];
     node.folder.saved_step = saved_step_;
     ++node.process->notes->intervals;
+    node.process->notes->saved_step = static_cast<Step>(saved_step_);
   }
   if (record->late_one_in == 0 || !timeline_.chance().one_in(record->late_one_in)) {
     record->reported_step = record->saved_step = saved_step_;

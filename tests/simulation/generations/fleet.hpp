@@ -68,6 +68,8 @@ class Fleet {
   /// Does nothing if the machine has a launcher.
   void start(Machine machine);
   void crash(Machine machine);
+  /// Each command counts its generations anew.
+  void begin_command() { ran_ = launch::History::blank(machines_.count()).ran; }
   /// As if `machines` had saved a step with others that the fleet does not have.
   void save_with_successors(const MachineSet& machines);
   void cut(const std::vector<Route>& routes);

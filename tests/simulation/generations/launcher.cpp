@@ -59,8 +59,13 @@ class Fleet::Launcher final : Receiver {
     connect();
     Agreement agreement(*transport_, *process_.scheduler, first_state(),
                         {.draft =
-                             [](const States& /*states*/) {
-                               return Terms{run_id, 1, Bytes(1)};
+                             [this](const States& states) {
+                               fleet_.begin_command();
+                               const MachineSet working = all_machines(states.size() - node_.limits.spares);
+                               return Terms{.run = run_id,
+                                            .digest = 1,
+                                            .body = Bytes(1),
+                                            .spares = without(all_machines(states.size()), working)};
                              },
                          .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)});
     const MemberState& own = agreement.own();
@@ -125,6 +130,7 @@ class Fleet::Launcher final : Receiver {
     state.learn_from(look(), generation);
     if (std::exchange(process_.is_refused, false) && !state.wait_for_other_half(generation))
       process_.dismissal = Dismissal::outdated;
+    if (!contains(state.history.latest().machines, machine_)) process_.dismissal = Dismissal::evicted;
   }
 
   Fleet& fleet_;

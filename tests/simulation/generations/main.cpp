@@ -14,7 +14,7 @@ using namespace spikemux::simulation;
 Verdict tell_stories(std::uint64_t seed, StackPool& stacks, Detail detail) {
   Verdict all;
   for (MakeStory* make : {story_of_faults, story_of_replacement, story_of_evictions, story_of_giving_up,
-                          story_of_two_cuts, story_of_a_silent_witness, story_of_halves}) {
+                          story_of_two_cuts, story_of_a_silent_witness, story_of_halves, story_of_spares}) {
     Timeline timeline(seed, stacks, detail);
     const Verdict verdict = make(timeline)->tell();
     all = {verdict.violation, all.generations_run + verdict.generations_run};

@@ -45,6 +45,7 @@ class RandomFaults final : public Unrest {
  private:
   void plot() override {
     if (!chance_.one_in(4)) lengthen_timeouts();
+    for (const Machine machine : all_) fleet_[machine].limits.spares = all_.size() == 6 ? 2 : 0;
     start_all();
     fleet_.network().set_weather({.delayed = chance_.pick({0U, 5U, 50U}),
                                   .duplicated = chance_.pick({0U, 10U}),
@@ -85,7 +86,8 @@ class RandomFaults final : public Unrest {
     if (spoilt_ && fleet_[*spoilt_].folder.saved_step < fleet_.saved_step()) return;
     spoilt_ = machine;
     Fleet::Node& node = fleet_[machine];
-    node.folder = chance_.one_in(2) ? Fleet::Folder() : chance_.pick(node.snapshots);
+    node.folder =
+        chance_.one_in(2) || node.snapshots.empty() ? Fleet::Folder() : chance_.pick(node.snapshots);
   }
 
   /// Between two sides, or else single links at random, which gives several leaders with shared followers.

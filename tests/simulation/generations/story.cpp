@@ -25,7 +25,8 @@ void Story::start_all() {
   for (const Machine machine : all_)
     timeline_.after(chance_.spread(1ms, 500ms), [this, machine] { fleet_.start(machine); });
   expect_progress(4s, "a start on all machines");
-  if (fleet_.ran().machines != all_) timeline_.fail("start: a machine is left out");
+  if (fleet_.ran().machines.size() + fleet_[0].limits.spares != all_.size())
+    timeline_.fail("start: a machine is left out");
   timeline_.sleep(3s);
 }
 

@@ -61,6 +61,8 @@ MakeStory story_of_evictions;
 MakeStory story_of_giving_up;
 /// Half of the machines go on, and never both halves. If neither can, they wait for each other.
 MakeStory story_of_halves;
+/// Spares take the places of lost machines, and those that come back wait or fill a free place.
+MakeStory story_of_spares;
 /// Two links are cut. Their common end goes, whether or not it leads, or else one end of each.
 MakeStory story_of_two_cuts;
 /// While the witness is away, only a machine that is lost meanwhile is evicted.

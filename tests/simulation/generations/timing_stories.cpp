@@ -51,8 +51,6 @@ class Evictions final : public Story {
   void crash(Machine lost) {
     fleet_.crash(lost);
     expect_eviction_after(evict_after_, lost, "a crash");
-    fleet_.start(lost);
-    expect_to_leave(lost, longest_eviction);
   }
 
   void pause_for_long(Machine lost) {
@@ -329,7 +327,44 @@ class Halves final : public Story {
   }
 };
 
+class Spares final : public Story {
+ public:
+  explicit Spares(Timeline& timeline)
+      : Story{timeline, static_cast<Machine>(timeline.chance().between(5, 9)),
+              timeline.chance().spread(2s, 15s)} {}
+
+ private:
+  void plot() override {
+    const auto spares = static_cast<Machine>(chance_.below(3));
+    for (const Machine machine : all_) fleet_[machine].limits.spares = spares;
+    start_all();
+    for (int turn = 0; turn < 8; ++turn) {
+      const MachineSet dead = without(all_, alive());
+      const unsigned generations = fleet_.generations_run();
+      const bool loses_one = dead.empty() || (alive().size() > 3 && chance_.one_in(2));
+      const MachineSet before = fleet_.ran().machines;
+      const Machine machine = chance_.pick(loses_one ? alive() : dead);
+      loses_one ? fleet_.crash(machine) : fleet_.start(machine);
+      const std::size_t wanted = std::min(alive().size(), all_.size() - spares);
+      expect((loses_one ? evict_after_ : 0s) + 2 * longest_eviction, "all places to be filled", [&] {
+        return fleet_.ran().machines.size() == wanted &&
+               std::ranges::includes(alive(), fleet_.ran().machines);
+      });
+      expect_progress(longest_eviction, "that");
+      const MachineSet living = alive();
+      timeline_.sleep(chance_.spread(2s, 2 * timeout_));
+      if (alive() != living) timeline_.fail("spares: one has left");
+      if (fleet_.generations_run() > generations + (fleet_.ran().machines != before ? 1 : 0))
+        timeline_.fail("spares: one change has cost two builds");
+    }
+  }
+
+  MachineSet alive() const { return those_of(all_, std::bind_front(&Fleet::is_alive, &fleet_)); }
+};
+
 }  // namespace
+
+std::unique_ptr<Story> story_of_spares(Timeline& timeline) { return std::make_unique<Spares>(timeline); }
 
 std::unique_ptr<Story> story_of_halves(Timeline& timeline) { return std::make_unique<Halves>(timeline); }
 

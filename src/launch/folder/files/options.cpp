@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 18> specs{{
+constexpr std::array<OptionSpec, 19> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -39,6 +39,7 @@ constexpr std::array<OptionSpec, 18> specs{{
     {"racks", "none|A,B,...", "none",
      "Each machine's rack, in the order of the list; no rack gets all copies of anything"},
     {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
+    {"spares", "N", "0", "So many machines of --hosts wait, and take the places of evicted ones"},
     {"witness", "DIR|etcd://...|auto", "auto",
      "Where to note what is saved, outside the machines; auto takes a folder that all of them share"},
     {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
@@ -211,6 +212,7 @@ Settings settings_from(const Options& options) {
   if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
   settings.timeout = value("timeout").seconds();
   settings.progress_timeout = value("progress-timeout").seconds();
+  if (!value("spares").is("0")) settings.spares = value("spares").count(max_processes);
   if (!value("witness").is("auto")) settings.witness = value("witness").text("auto, a folder or an address");
   if (!value("evict-after").is("never")) {
     settings.evict_after = value("evict-after").seconds();

@@ -41,6 +41,7 @@ struct Settings {
   std::vector<std::string> racks;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
+  std::uint32_t spares = 0;
   std::string witness;  ///< Empty unless the user has named one.
   Duration timeout{};
   Duration progress_timeout{};

@@ -36,15 +36,15 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
   RankWatch rank_watch = watch_ranks();
-  Agreement agreement(
-      transport, *scheduler, present_state(),
-      {.look_at_ranks = [&] { return look(rank_watch); },
-       .on_entering = std::bind_front(&LauncherMemory::keep, &memory),
-       .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
-       .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
-       .shares_disk = shares_disk,
-       .is_displaced = is_displaced},
-      {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout, job.is_served});
+  Agreement agreement(transport, *scheduler, present_state(),
+                      {.look_at_ranks = [&] { return look(rank_watch); },
+                       .on_entering = std::bind_front(&LauncherMemory::keep, &memory),
+                       .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
+                       .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
+                       .shares_disk = shares_disk,
+                       .is_displaced = is_displaced},
+                      {job.settings.evict_after, job.settings.timeout, job.settings.progress_timeout,
+                       job.is_served, job.settings.spares});
   const MemberState& own = agreement.own();
   SignalQueue signals;
   Obstacle told = Obstacle::none;

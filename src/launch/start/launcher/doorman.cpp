@@ -45,7 +45,7 @@ void Doorman::leave() {
 
 void Doorman::on_message(Rank from, ByteView message) {
   const auto state = MemberState::decode(message, transport_->machines().processes(), Clock::now());
-  if (!state) return;
+  if (!state || state->phase == Phase::gone || state->waits_outside) return;
   callers_.insert(from);
   if (state->wants_answer) tell(from);
   if (!state->terms && state->stop != Stop::none && stop_ == Stop::none) kill(getpid(), SIGTERM);

@@ -104,6 +104,8 @@ class Launcher {
       });
       sleep_watch_.reset();
       outcome = ending ? outcome_of(*ending) : run_generations();
+    } catch (const NotNeeded& end) {
+      outcome.message = end.what();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
     }
@@ -142,6 +144,8 @@ class Launcher {
       for (const Machine machine : rest) kept.push_back(racks[machine]);
       shorter.options["racks"] = fmt::to_string(fmt::join(kept, ","));
     }
+    if (const Machine spares = session_.job().settings.spares)
+      shorter.options["spares"] = std::to_string(spares - std::min<std::size_t>(spares, lost.size()));
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
     // Both sides of a cut print such a command, so it must not give the user's word by itself.
@@ -194,11 +198,20 @@ class Launcher {
     for (std::optional<StandIn> stand_in;;) {
       const std::optional<Outcome> outcome = run_generation(state, stand_in);
       session_.job().check_folder();  // or the report may be another run's
-      if (!outcome) continue;
+      if (!outcome && contains(state.history.latest().machines, machine_)) continue;
+      if (!outcome) return {exit_to_rejoin, State::failed, {}};  // to wait outside again
       // A launcher that has missed this end must not give its terms to the next command.
       if (outcome->in_order) session_.note_end(state.begun);
+      if (outcome->in_order && machine_ == state.history.latest().machines.front()) tell_outsiders(*outcome);
       return *outcome;
     }
+  }
+
+  void tell_outsiders(const Outcome& outcome) try {
+    if (evicted().empty() || session_.job().is_served) return;
+    bid_farewell(*connect_launchers(CallsBack::all, session_.job().manifest, evicted()),
+                 *make_system_scheduler(), evicted(), outcome.exit_status == exit_finished);
+  } catch (const Fault&) {  // They then leave after their timeout.
   }
 
   /// Gives no outcome if the agreement process has entered another generation.
@@ -212,7 +225,7 @@ class Launcher {
       rejoin_if_damaged(job, request_.host_options);
     job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
-    job.can_be_evicted = job.can_evict && members.count() > 2;
+    job.can_be_evicted = job.can_evict && (members.count() > 2 || job.settings.spares > 0);
     memory_->keep(state.history);
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
@@ -223,10 +236,13 @@ class Launcher {
       notes.stop = stop_;
       notes.has_other_disks = state.had_other_disks;
     }
+    const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
     const auto tell = [&](const char* what) {
-      if (evicted().empty()) return;
-      mention(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
-                          name(evicted()), name_ranks(starter.machines().ranks_on(machine)),
+      if (evicted().empty() && newcomers.empty()) return;
+      mention(fmt::format("{}{}{}; this machine now has {}, and the record ends up on {}", what,
+                          evicted().empty() ? "" : " without " + name(evicted()),
+                          newcomers.empty() ? "" : " and taking in " + name(newcomers),
+                          name_ranks(starter.machines().ranks_on(machine)),
                           name(std::span(generation.machines).first(1))));
     };
     // Until all ranks have joined, a machine of the generation may yet turn out to be lost too.

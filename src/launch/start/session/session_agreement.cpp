@@ -188,6 +188,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (!terms.refusal.empty()) terms.manifest.reset();
     terms.origin = group_.member;
     Terms encoded = terms.encode();
+    if (terms.manifest && group_.role == Role::launcher)
+      encoded.spares = choose_spares(folders_of(states), settings_from(terms.manifest->options).spares);
     // A member would take a refusal of a lower revision for an earlier command's, and wait.
     for (const auto& [machine, state] : states) {
       if (!terms.manifest) encoded.revision = std::max(encoded.revision, state->revision);
@@ -242,6 +244,13 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   Options options = changed(newest.options, std::move(changes));
   if (common_part(options) != common_part(newest.options)) ++newest.revision;
   newest.options = std::move(options);
+  if (const Settings settings = settings_from(newest.options);
+      settings.spares > 0 && group_.role == Role::launcher && group_.members > 1) {
+    if (!settings.evict_after) throw InputError("--spares needs --evict-after; give that, or --spares 0");
+    if (settings.spares + 2 > group_.members)
+      throw InputError(fmt::format("--spares {} leaves fewer than two of the {} machines to simulate",
+                                   settings.spares, group_.members));
+  }
   if (newest.run != 0) return newest;
   newest.run = request_.script_run != 0 ? request_.script_run : random_id();
   // An earlier job may have given this command on other disks, and then only its witness knows of it.

@@ -74,7 +74,8 @@ void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)
       agreement_.set_folder_state(own.encode());
     }
     // It was allowed to start so much later.
-    if (state().missing_are_reading) limit_loading(scheduler_->now() - began_ - timeout_);
+    if (state().missing_are_reading && !state().waits_outside)
+      limit_loading(scheduler_->now() - began_ - timeout_);
     turn(state().missing);
   }
 }
@@ -231,6 +232,8 @@ void Startup::turn(const MachineSet& awaited) {
   show_waiting(awaited);
   agreement_.wait();
   agreement_.turn();
+  if (agreement_.dismissal() == Dismissal::run_finished)
+    throw NotNeeded(launch::describe(Dismissal::run_finished));
   if (agreement_.dismissal() != Dismissal::none) throw Fault(launch::describe(agreement_.dismissal()));
 }
 
@@ -255,7 +258,10 @@ void Startup::show_waiting(const MachineSet& awaited) {
   }
   if (!waits) next_complaint_.reset();
   const Duration waited = state().terms ? clock_.silence() : now - began_;
-  if (waits && speaks_for_machine(member_, machines_, awaited) && next_complaint_.due(waited)) {
+  if (state().waits_outside && !std::exchange(has_told_of_place_, true))
+    mention("the run goes on without this machine, which waits for a place in it");
+  if (waits && !state().waits_outside && speaks_for_machine(member_, machines_, awaited) &&
+      next_complaint_.due(waited)) {
     mention(fmt::format("waiting for {} to start, {} so far", describe(awaited), time_text(waited)));
   }
   const bool shows_wait = waits && waited > tick;

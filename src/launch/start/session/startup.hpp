@@ -14,6 +14,11 @@
 
 namespace spikemux::launch {
 
+/// The run has finished while this member waited outside.
+struct NotNeeded : Fault {
+  using Fault::Fault;
+};
+
 /// Every wait throws Interrupted after a signal to any member, and MachinesMissing after the timeout without
 /// news.
 class Startup {
@@ -77,6 +82,7 @@ class Startup {
   StartClock clock_{began_};
   std::optional<std::pair<int, TimePoint>> signal_;
   std::size_t chunk_bytes_ = 0;
+  bool has_told_of_place_ = false;
   Machine last_asked_ = 0;
   Reminder next_complaint_{std::chrono::seconds(1)};
 };

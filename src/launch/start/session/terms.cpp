@@ -123,6 +123,15 @@ std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& 
   return holders == 1 ? newest.doubt : "";
 }
 
+MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count) {
+  MachineSet machines = all_machines(static_cast<Machine>(folders.size()));
+  std::ranges::stable_sort(machines.begin() + 1, machines.end(), std::greater(),
+                           [&](Machine each) { return folders[each].marked_epoch; });
+  machines.erase(machines.begin(), machines.end() - count);
+  std::ranges::sort(machines);
+  return machines;
+}
+
 bool share_one_record(const std::map<Machine, const MemberState*>& states) {
   std::set<Digest> records;
   for (const auto& [machine, state] : states) records.insert(FolderState::of(*state).record);

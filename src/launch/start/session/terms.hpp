@@ -49,6 +49,9 @@ bool awaits_origins(const std::map<Machine, const MemberState*>& states);
 /// Why the duration of `newest`, one of the `folders`, cannot be trusted unless it is `given`, if so.
 std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
                      const Options& given);
+/// The last `count` of those whose folders are furthest behind, since a spare may have taken another's place.
+/// Never the first machine, which leads the start and gets the record.
+MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count);
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {
