@@ -188,6 +188,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [witness-stores](witness-stores.md) | A shared folder or etcd keeps that record, and changes it by compare-and-swap. | |
 | [witness-in-the-program](witness-in-the-program.md) | The launchers, MPI jobs and scripts find a witness, and pass on the user's word. | |
 | [witness-alone](witness-alone.md) | New secrets, votes, vouching and the judging of backups are deleted, and half of the machines may go on. | |
+| [spares](spares.md) | A machine outside the generation waits without terms, and joins in an eviction or right after a save. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
 
