@@ -86,6 +86,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 | File | Decision | Replaced by |
 | --- | --- | --- |
+| [learning-cortex](learning-cortex.md) | A cortex with the triplet and Vogels' rules holds its rates and an assembly for an hour. | |
 | [stdp-kernel](stdp-kernel.md) | The learning kernel up to 0.6.0 took the synapses' chains of potentiations through vectors. | [learning-on-blocks](learning-on-blocks.md) |
 | [learning-on-blocks](learning-on-blocks.md) | A batch numbers its synapses across rows, so that short rows fill whole vectors. | |
 | [learning-rows-in-vectors](learning-rows-in-vectors.md) | With AVX-512, the records of long rows are read and written 16 at a time. | |
@@ -144,6 +145,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 | File | Decision | Replaced by |
 | --- | --- | --- |
+| [vital-signs](vital-signs.md) | Every 500 ms, all ranks add up their spike counts and a fixed sample of weights, for `status`, `plot` and `--stop-above`. | |
 | [what-status-0-means](what-status-0-means.md) | Every file that decides something has a checksum, and each fact has one source. | |
 | [one-folder](one-folder.md) | A folder is one unit: nothing is written through a link, and other machines' folders inside it are taken in. | |
 | [refused-writes](refused-writes.md) | A recovery learns of a quota from a refused write. | [disk-budget](disk-budget.md) |

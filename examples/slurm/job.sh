@@ -146,8 +146,8 @@ own_row_of_queue() (
 is_live() { [[ $1 =~ ^(RUNNING|SIGNALING|RESIZING|SUSPENDED|STOPPED)$ && -z $terminated ]]; }
 
 requeue_if_worthwhile() {
-  # A job that saved nothing new, as on a full disk, would only fail again.
-  [[ $has_saved && -z $is_requeued ]] || return
+  # A job that saved nothing new, as on a full disk, would only fail again, and one that ran away would stop again.
+  [[ $has_saved && -z $is_requeued$has_run_away ]] || return
   local job state reason
   read -r _ job state reason < <(own_row_of_queue)
   # Slurm would requeue a cancelled job too.
@@ -487,6 +487,7 @@ note_fact() {
       ;;
     saved) has_saved=yes fruitless=0 ;; # The folder may be unreadable when the attempt ends.
     asked-to-stop) stop_wanted=yes ;;
+    ran-away) stop_wanted=yes has_run_away=yes ;;
     waits) note_wait "$1" "$3" ;;
     ended) note_end "$1" "$3" ;;
   esac
@@ -617,7 +618,7 @@ if [[ ! $spares =~ ^(0|[1-9][0-9]*)$ ]] || ((spares >= ${#nodes[@]})); then
   exit 2
 fi
 choose_nodes
-has_saved='' is_requeued='' terminated='' stop_wanted=''
+has_saved='' has_run_away='' is_requeued='' terminated='' stop_wanted=''
 first_tasks=${#node_of_rank[@]} attempts=0 fruitless=0
 trap on_sigterm TERM
 trap on_sigusr1 USR1

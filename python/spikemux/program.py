@@ -41,6 +41,7 @@ SWITCHES = {
     "evict_after": {False: "never"},
     "racks": {False: "none"},
     "spares": {False: "0"},
+    "stop_above": {False: "never"},
     "trace": {False: "off"},
 }
 # ... and these cannot be turned off.

@@ -5,7 +5,7 @@ import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +36,10 @@ class Status:
     earlier_results: str = ""  # Why an earlier release's results in the run may be wrong.
     witness: str = ""  # Its address, if the run has one.
     witness_away: str = ""  # Why the run waits for it.
+    measured_step: int = 0  # Of the next two, which are empty until the run has made 500 ms.
+    rates_hz: dict[str, float] = field(default_factory=dict)  # By population.
+    weights: list[dict[str, Any]] = field(default_factory=list)  # By learning projection, as in the JSON.
+    runaway: str = ""  # The population for which stop_above has stopped the run.
 
 
 # True shows the program's own lines. A function is given the status twice a second.
@@ -72,7 +76,9 @@ class Run:
 
     def _status(self) -> Status:
         status = json.loads(call("status", self, "--json"))
-        return Status(**{field.name: status[field.name] for field in fields(Status) if field.name in status})
+        status["rates_hz"] = {each["population"]: each["rate_hz"] for each in status.get("rates", [])}
+        status["runaway"] = status.get("runaway", {}).get("population", "")
+        return Status(**{each.name: status[each.name] for each in fields(Status) if each.name in status})
 
     def report(self) -> dict[str, Any]:
         missing = InputError(f"{self.folder} has no report of its end: one is written when a run ends")

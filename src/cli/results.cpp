@@ -15,6 +15,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/status/vitals_file.hpp"
 #include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/branches/section_names.hpp"
@@ -118,7 +119,11 @@ int traces(const Arguments& arguments) {
 
 int plot(const Arguments& arguments) {
   const Recorded run(folder_to_export(arguments));
-  run.note_if_unfinished(sim::plot_run(run.folder(), arguments.filter, arguments.output));
+  const Path& folder = run.folder().path;
+  const std::optional<launch::Manifest> manifest = launch::readable_manifest(folder);
+  const sim::VitalsCourse vitals =
+      manifest ? launch::read_vitals(folder, manifest->run) : sim::VitalsCourse();
+  run.note_if_unfinished(sim::plot_run(run.folder(), arguments.filter, arguments.output, vitals));
   return launch::exit_finished;
 }
 

@@ -34,8 +34,8 @@ if(SPIKEMUX_SANITIZE)
   leave_out(cut_links job_faults job_mounts launchers second_faults spares)
 endif()
 if(SPIKEMUX_SANITIZE)
-  leave_out(quotas room_for_slices)  # millions of synapses
   leave_out(long_record)  # millions of spikes
+  leave_out(learning_cortex quotas room_for_slices)  # millions of synapses
   leave_out(nestml)  # test_engine and test_nestml run its code
 endif()
 # These are about input and folders, which one thread reads.
@@ -45,7 +45,7 @@ if(SPIKEMUX_SANITIZE MATCHES thread)
             tight_disks unusual_names)
 endif()
 # Single tests that take minutes under a sanitizer, and have a smaller sibling.
-set(heavy "nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
+set(heavy "sample_of_many_synapses|nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
 
 # These keep more than a core busy, or measure speeds. All others mostly wait.
 set(computing "balance\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")

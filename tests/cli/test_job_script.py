@@ -252,6 +252,19 @@ def test_a_job_that_saved_nothing_is_not_requeued(lab: Lab) -> None:
     assert job.steps() == ["a,b,c,d 7"] * 10
 
 
+def test_a_job_whose_run_has_run_away_is_not_requeued(lab: Lab) -> None:
+    write_commands(lab)
+    (lab.path / "queue").write_text("7 7\n")
+    (lab.path / "state").write_text("RUNNING None\n")
+    words = ("bash", ROOT / "examples/slurm/job.sh", MODEL, "run", *ENDLESS, "--stop-above", 0.001)
+    path = f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"
+    done = subprocess.run(
+        [*map(str, words)], cwd=lab.path, env=os.environ | {"PATH": path} | SLURM, timeout=PATIENCE_S
+    )
+    assert done.returncode == 3 and "runaway" in lab.status()
+    assert not (lab.path / "requeued").exists() and len((lab.path / "steps").read_text().splitlines()) == 1
+
+
 def fail_steps(lab, *messages):
     for number, message in enumerate(messages, 1):
         (lab.path / f"failure-{number}").write_text(message + "\n")

@@ -235,10 +235,10 @@ def test_plan_of_many_neurons_with_few_synapses(lab):
 
 def test_progress_is_a_plain_line_in_a_log(lab):
     run = lab.start_endless(1)  # A second rank that stalls would rightly add a line.
-    run.when_logged(" left\n")
+    until(lambda: " left" in run.log and run.log.endswith("\n"), "a progress line")
     assert re.fullmatch(
         r"spikemux: read 12 rows of .*\n"
-        r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+",
+        r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left(; .* Hz.*)?\n)+",
         run.log,
     )
 

@@ -84,3 +84,15 @@ def test_a_model_whose_run_is_gone_does_not_take_another_runs_edges(network, tmp
     (tmp_path / "gone").rename(tmp_path / "moved")
     with pytest.raises(spikemux.InputError, match="edges_"):
         spikemux.branch(tmp_path / "other", tmp_path / "branch", model=model, duration=220, progress=False)
+
+
+def test_the_status_has_the_rates_and_the_population_that_ran_away(tmp_path):
+    (tmp_path / "model.toml").write_text(
+        'simulation = { duration_ms = 5000 }\npopulation = [{ name = "E", size = 2, model = "iaf_psc_exp", '
+        "params = { I_e = 1000 } }]"
+    )
+    with pytest.raises(spikemux.SpikemuxError, match="beyond --stop-above"):
+        spikemux.run(tmp_path / "model.toml", tmp_path / "run", stop_above=50, progress=False)
+    status = spikemux.Run(tmp_path / "run").status()
+    assert (status.runaway, status.measured_step, status.weights) == ("E", 5000, [])
+    assert status.rates_hz["E"] > 50

@@ -209,7 +209,13 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   shards_.store();
   steps_ += interval.last - interval.first + 1;
-  if (!judge_) return engine_->advance(interval, ballot, record);
+  const Ballot tally =
+      judge_ ? advance_and_judge(interval, ballot, record) : engine_->advance(interval, ballot, record);
+  if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals);
+  return tally;
+}
+
+Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   const TimePoint now = Clock::now();
   if (!period_) period_ = {now, interval.first - 1, computed()};
   const bool is_short = interval.last - period_->step < least_intervals_per_period * model().interval_steps;

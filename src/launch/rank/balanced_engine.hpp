@@ -31,6 +31,7 @@ class BalancedEngine final : public PortionedSimulation {
   Replayer* replayer() override { return engine_->replayer(); }
   std::optional<Digest> weights_digest(Step step) const { return engine_->weights_digest(step); }
 
+  const VitalsWatch& vitals_watch() const { return monitor_.vitals_watch(); }
   sim::Engine& engine() { return *engine_; }
   /// Collective, within an epoch: lets `edit` give the job's model other weights.
   void rebuild(const std::function<void()>& edit);
@@ -73,6 +74,7 @@ class BalancedEngine final : public PortionedSimulation {
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
   void drop_engine();
   void build(sim::EngineOptions options);
+  Ballot advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void compare_times(Step step);
   Duration computed() const;
 

@@ -60,6 +60,7 @@ void Monitor::stop_watching() {
 
 void Monitor::finish(const Outcome& outcome) {
   stop_watching();
+  vitals_watch_.flush();
   refresh_status();
   publish(outcome, status_);
   outbox_.flush();
@@ -115,6 +116,12 @@ void Monitor::on_interval(Interval interval) {
   notes_.intervals.store(notes_.intervals.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   interval_times_.add(now - std::exchange(interval_began_, now));
   changes_workers_ = is_change_due_ && is_change_due_(interval.last, now);
+}
+
+void Monitor::on_vitals(const sim::Vitals& vitals) {
+  vitals_watch_.take(vitals);
+  if (speaks_for_folder()) vitals_watch_.store(vitals);
+  if (vitals_watch_.has_run_away()) keep_stopping();
 }
 
 void Monitor::on_saved(Step step) {
@@ -178,7 +185,7 @@ void Monitor::watch() {
   look_at_witness();
   const Liveness liveness = refresh_status();
   outbox_.try_again();
-  progress_.update(status_.status(), liveness.waited, Clock::now());
+  progress_.update(status_.status(), liveness.waited, Clock::now(), vitals_watch_.summary());
   if (liveness.datagrams_blocked && !std::exchange(has_told_of_datagrams_, true)) {
     progress_.tell_of_blocked_datagrams();
   }

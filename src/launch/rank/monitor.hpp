@@ -11,6 +11,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/rank/missing_ranks.hpp"
 #include "launch/rank/rank_notes.hpp"
+#include "launch/rank/vitals_watch.hpp"
 #include "launch/rank/witness_watch.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
@@ -69,6 +70,9 @@ class Monitor final : public RunObserver {
   void on_witness_away(const std::string& why) override { witness_watch_.note(why); }
   bool stop_requested() override { return moving_ || changes_workers_ || user_wants_stop(); }
 
+  void on_vitals(const sim::Vitals& vitals);
+
+  const VitalsWatch& vitals_watch() const { return vitals_watch_; }
   DiskWatch& disk_watch() { return disk_watch_; }
   const WitnessWatch& witness_watch() const { return witness_watch_; }
   const Histogram& interval_times() const { return interval_times_; }
@@ -103,6 +107,7 @@ class Monitor final : public RunObserver {
   TimePoint next_look_at_folder_;
   Epoch advanced_in_ = 0;
   DiskWatch disk_watch_;
+  VitalsWatch vitals_watch_{job_, communicator_, disk_watch_};
   std::uint64_t intervals_seen_ = 0;
   TimePoint advanced_at_;
   TimePoint looked_at_disk_;

@@ -113,6 +113,7 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   const PooledFigures pooled = pool_figures(communicator, figures_of(own), engine.compute_per_step());
   Report report = report_from(pooled, communicator.machines(), model, options, own.result);
   add_shares(report, pooled.compute_by_rank, engine);
+  if (!own.result.finished) engine.vitals_watch().add_runaway(report);
   return report;
 }
 

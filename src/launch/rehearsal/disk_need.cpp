@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "launch/status/vitals_file.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/replay/slices.hpp"
@@ -136,7 +137,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   // With its spare. A text is far shorter than its tree.
   const double model_copy = 2 * (model.parsed_bytes / 4 + stored_edge_bytes(model));
   return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +
-                    model_copy + small_files_bytes + processes * process_bytes);
+                    model_copy + vitals_bytes(model) + small_files_bytes + processes * process_bytes);
 }
 
 }  // namespace spikemux::launch

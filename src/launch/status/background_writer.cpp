@@ -15,12 +15,14 @@ struct BackgroundWriter::Shared {
   std::mutex mutex;
   std::condition_variable on_idle;
   std::optional<Bytes> next;
+  std::uint64_t offset = 0;  // of `next`
+  std::uint64_t appended = 0;
   bool is_writing = false;
   TimePoint flushed;
 };
 
-void overwrite(const Descriptor& file, ByteView bytes) {
-  std::ignore = pwrite(file.get(), bytes.data(), bytes.size(), 0);
+void overwrite(const Descriptor& file, ByteView bytes, std::uint64_t offset) {
+  std::ignore = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
 }
 
 BackgroundWriter::BackgroundWriter(Descriptor file) : shared_(std::make_shared<Shared>()) {
@@ -36,10 +38,26 @@ void BackgroundWriter::let_go() {
   if (thread_.joinable()) thread_.detach();
 }
 
-void BackgroundWriter::post(Bytes bytes) try {
+void BackgroundWriter::post(Bytes bytes) {
   if (!shared_) return;
   const std::lock_guard lock(shared_->mutex);
   shared_->next = std::move(bytes);
+  wake();
+}
+
+void BackgroundWriter::append(ByteView bytes) {
+  if (!shared_) return;
+  const std::lock_guard lock(shared_->mutex);
+  if (!shared_->next) {
+    shared_->next.emplace();
+    shared_->offset = shared_->appended;
+  }
+  ByteWriter(*shared_->next).raw(bytes);
+  shared_->appended += bytes.size();
+  wake();
+}
+
+void BackgroundWriter::wake() try {
   if (shared_->is_writing) return;
   if (thread_.joinable()) thread_.join();
   thread_ = std::thread(write_all, shared_);
@@ -59,8 +77,9 @@ void BackgroundWriter::close() { shared_.reset(); }
 void BackgroundWriter::write_all(const std::shared_ptr<Shared>& shared) {
   std::unique_lock lock(shared->mutex);
   while (const std::optional<Bytes> bytes = std::exchange(shared->next, {})) {
+    const std::uint64_t offset = shared->offset;
     lock.unlock();
-    overwrite(shared->file, *bytes);
+    overwrite(shared->file, *bytes, offset);
     if (const TimePoint now = std::chrono::steady_clock::now();
         now - shared->flushed > std::chrono::milliseconds(500)) {
       shared->flushed = now;

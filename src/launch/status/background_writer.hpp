@@ -1,6 +1,8 @@
-// Keeps the start of a file up to date, without holding its caller up. It has a thread only while it writes.
+// Keeps the start of a file up to date, or adds to the file, without holding its caller up. It has a thread
+// only while it writes.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <thread>
 
@@ -10,8 +12,8 @@
 
 namespace spikemux::launch {
 
-/// Replaces the start of `file`, and ignores any error.
-void overwrite(const Descriptor& file, ByteView bytes);
+/// Replaces bytes of `file`, and ignores any error.
+void overwrite(const Descriptor& file, ByteView bytes, std::uint64_t offset = 0);
 
 class BackgroundWriter {
  public:
@@ -21,6 +23,8 @@ class BackgroundWriter {
 
   /// Takes the place of any earlier bytes that still wait.
   void post(Bytes bytes);
+  /// Behind those of the earlier calls. A writer takes only these, or only post().
+  void append(ByteView bytes);
   /// Until all is written and the thread has ended.
   void wait(Duration limit);
   /// Nobody joins the present thread, so wait() then waits only for its writing.
@@ -30,6 +34,8 @@ class BackgroundWriter {
 
  private:
   struct Shared;
+  /// With the mutex.
+  void wake();
   static void write_all(const std::shared_ptr<Shared>& shared);
 
   std::shared_ptr<Shared> shared_;  // with a thread that hangs, and may outlive this

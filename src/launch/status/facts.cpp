@@ -109,6 +109,10 @@ void state_request_to_stop() {
   if (states_facts()) facts->state_once("asked-to-stop");
 }
 
+void state_runaway() {
+  if (states_facts()) facts->state_once("ran-away");
+}
+
 void state_wait(std::span<const Rank> awaited) {
   if (!states_facts()) return;
   std::vector<std::string> ranges = ranges_of(awaited);

@@ -23,6 +23,8 @@ void state_start(Step step);
 /// This command has saved a step beyond the one that it began at.
 void state_save();
 void state_request_to_stop();
+/// The run stops by --stop-above, so another job would get no further.
+void state_runaway();
 
 /// Call one of these several times a second while this task waits: it is also its sign of life. The ranks
 /// must ascend, and are none if it waits for something else.

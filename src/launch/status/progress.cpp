@@ -29,7 +29,8 @@ bool is_usual_wait(const Liveness& liveness, State state, Step last_step) {
 Progress::Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line)
     : model_(model), machines_(machines), rank_(rank), shows_line_(shows_line) {}
 
-void Progress::update(const ProcessStatus& status, Duration waited, TimePoint now) {
+void Progress::update(const ProcessStatus& status, Duration waited, TimePoint now,
+                      const std::string& vitals) {
   if (!began_) began_ = now;
   tell_of_waiting(status, waited);
   if (status.state != State::running) {
@@ -39,10 +40,11 @@ void Progress::update(const ProcessStatus& status, Duration waited, TimePoint no
   }
   // A start that waits for the witness does not yet know what is saved.
   if (!shows_line_ || now == began_ || !status.witness_away.empty()) return;
+  const std::string ending = vitals.empty() || status.state == State::building ? "" : "; " + vitals;
   if (on_terminal_) {
-    show_in_place(line(status, now));
+    show_in_place(line(status, now) + ending);
   } else if (status.waiting_for.empty() && next_line_.due(now - *began_)) {
-    mention(line(status, now));
+    mention(line(status, now) + ending);
   }
 }
 

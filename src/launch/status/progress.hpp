@@ -27,8 +27,8 @@ class Progress {
 
   Step last_step() const { return model_.last_step; }
 
-  /// Call several times a second.
-  void update(const ProcessStatus& status, Duration waited, TimePoint now);
+  /// Call several times a second. `vitals` goes at the end of the line.
+  void update(const ProcessStatus& status, Duration waited, TimePoint now, const std::string& vitals = {});
   /// Names the step from which a resume or a recovery goes on. Safe from another thread.
   void tell_of_start(Step step, Outbox& outbox) const;
   void tell_of_blocked_datagrams() const;

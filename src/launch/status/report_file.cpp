@@ -7,6 +7,7 @@
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
+#include "simulator/model/values/names.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/record.hpp"
 
@@ -99,11 +100,17 @@ Ending ending_of(const Report& report) {
       finished ? State::finished : State::stopped, report.at("last_step"), report.at("last_saved_step"), {}};
   ending.first_step = report.value("first_step", Step());
   ending.release = report.value("version", "");
+  std::string how = finished ? "finished" : "stopped on request";
+  if (const auto runaway = report.find("runaway"); runaway != report.end()) {
+    ending.runaway = {runaway->at("population"), runaway->at("rate_hz")};
+    how = fmt::format("{} fired at {:.4g} Hz, which is beyond --stop-above; stopped",
+                      sim::in_quotes(ending.runaway->population), ending.runaway->rate_hz);
+  }
   ending.summary = fmt::format(
       "{} at {:.10g} ms with {} spikes; built in {:.3g} s, simulated in {:.3g} s, real-time factor {:.3g}",
-      finished ? "finished" : "stopped on request", ending.last_step * report.at("step_ms").get<double>(),
-      report.at("spikes").get<std::uint64_t>(), report.at("build_s").get<double>(),
-      report.at("simulate_s").get<double>(), report.at("real_time_factor").get<double>());
+      how, ending.last_step * report.at("step_ms").get<double>(), report.at("spikes").get<std::uint64_t>(),
+      report.at("build_s").get<double>(), report.at("simulate_s").get<double>(),
+      report.at("real_time_factor").get<double>());
   return ending;
 }
 

@@ -26,6 +26,12 @@ void remove_report(const Path& folder, Disk& disk);
 /// So that a sleeper that has begun one cannot finish it. Call it before saving.
 void remove_drafts_of_report(const Path& folder);
 
+/// The population that --stop-above has stopped a run for.
+struct Runaway {
+  std::string population;
+  double rate_hz = 0;
+};
+
 struct Ending {
   State state = State::finished;
   Step last_step = 0;
@@ -33,6 +39,7 @@ struct Ending {
   std::string summary;       ///< A line for the user.
   Step first_step = 0;       ///< Of that command ...
   std::string release = {};  ///< ... and whose it was.
+  std::optional<Runaway> runaway = {};
 };
 
 Ending ending_of(const Report& report);

@@ -234,6 +234,7 @@ RunStatus read_run_status(const Path& folder) {
   } else if (ending) {
     run.state = ending->state == State::stopped && has_failed_to_start(all) ? State::failed : ending->state;
     run.done_step = std::max(run.done_step, ending->last_step);
+    run.runaway = ending->runaway;
   } else {
     run.state = any_in(all, State::stopped) ? State::stopped : State::failed;
   }

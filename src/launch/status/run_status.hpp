@@ -2,7 +2,7 @@
 #pragma once
 
 #include "launch/folder/files/manifest.hpp"
-#include "launch/status/status_file.hpp"
+#include "launch/status/report_file.hpp"
 
 namespace spikemux::launch {
 
@@ -15,6 +15,7 @@ struct RunStatus {
   std::vector<Machine> evicted;   ///< By the latest command, as positions in its --hosts.
   std::string witness = {};       ///< Its address, if the run has one.
   std::string witness_away = {};  ///< Why a process of this folder waits for it.
+  std::optional<Runaway> runaway = {};
 };
 
 /// Throws InputError if the folder holds no run.

@@ -12,6 +12,7 @@
 #include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/engine/state/neuron_items.hpp"
 #include "simulator/engine/state/normalizing.hpp"
+#include "simulator/engine/state/vitals_meter.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
 #include "simulator/engine/state/weight_samplers.hpp"
 #include "simulator/engine/stopwatch.hpp"
@@ -207,6 +208,15 @@ class Engine::Impl final : public Replayer {
     }
   }
 
+  const Vitals* take_vitals() {
+    if (!vitals_.is_due(input_.now())) return nullptr;
+    if (learns()) {
+      const Stopwatch stopwatch(advance_time_);
+      deliver_all();
+    }
+    return &vitals_.measure(communicator_, input_.now());
+  }
+
   const Placement& placement() const { return network_.placement(); }
 
   void change(const std::function<void()>& edit, const Renewal& renewal) {
@@ -367,6 +377,7 @@ class Engine::Impl final : public Replayer {
     network_.follow_schedules(step + 1);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
+    vitals_.restart(step);
     earlier_digest_ = 0;
     if (drawn_) drawn_->forget_digest();
     undelivered_ = false;
@@ -491,6 +502,7 @@ class Engine::Impl final : public Replayer {
       fired_.insert(fired_.end(), results.fired.begin(), results.fired.end());
       overflow = first_overflow(overflow, results.overflow);
     }
+    vitals_.count(fired_);
     return overflow;
   }
 
@@ -559,6 +571,7 @@ class Engine::Impl final : public Replayer {
   Ballot ballot_;
   bool undelivered_ = false;
   alignas(64) std::vector<Spike> fired_;
+  VitalsMeter vitals_{network_, workers_};
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   Step first_step_ = 0;
   bool changed_ = false;        // since step 0
@@ -586,6 +599,7 @@ Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
 Replayer* Engine::replayer() { return impl_->learns() ? impl_.get() : nullptr; }
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
+const Vitals* Engine::take_vitals() { return impl_->take_vitals(); }
 EngineStats Engine::stats() const { return impl_->stats(); }
 void Engine::hold(Interval interval, std::vector<Spike>& fired) { impl_->hold(interval, fired); }
 Ballot Engine::pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {

@@ -87,6 +87,8 @@ struct LearningSynapse {
 };
 using LearnedVisitor = std::function<void(Worker, const LearningSynapse&, double& weight)>;
 
+struct Vitals;
+
 class Engine final : public PortionedSimulation {
  public:
   /// Builds the neurons and their incoming synapses, without communicating. Keeps all three references.
@@ -109,6 +111,8 @@ class Engine final : public PortionedSimulation {
   std::optional<Digest> weights_digest(Step step) const;
 
   EngineStats stats() const;
+  /// Collective, after each advance(). Null unless a reading is due. It holds until the next call.
+  const Vitals* take_vitals();
 
   // The rest is for a run that is read and changed between two steps.
 

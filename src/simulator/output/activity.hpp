@@ -20,6 +20,11 @@ struct PlottedPopulation {
 struct PlottedActivity {
   static constexpr std::size_t columns = 900;
 
+  std::size_t column_at(double time_ms) const {
+    const double share = (time_ms - from_ms) / (to_ms - from_ms);
+    return static_cast<std::size_t>(std::clamp(share * columns, 0.0, columns - 1.0));
+  }
+
   double from_ms = 0;
   double to_ms = 0;
   double bin_ms = 0;          ///< The last bin may be shorter.

@@ -12,9 +12,7 @@ namespace {
 constexpr std::size_t most_single_curves = 5;
 
 void add_value(Curve& curve, std::size_t column, double value) {
-  if (!std::isfinite(value)) return;
-  Curve::LowAndHigh& range = curve.columns[column];
-  range = {std::min(range.low, value), std::max(range.high, value)};
+  if (std::isfinite(value)) curve.add(column, value);
 }
 
 /// Gives a recorder's portions, with only the samples of selected neurons.
@@ -116,10 +114,7 @@ std::vector<CurvePanel> measure_curves(const Selection& selection, const Plotted
     for (std::size_t value = 0; value < names.size(); ++value)
       makers.emplace_back(value, names.size(), meter == nullptr, drawn);
     for_each_portion(selection, recorder, [&](std::span<const Sample> samples) {
-      const double share = (selection.time().milliseconds(samples.front().step) - activity.from_ms) /
-                           (activity.to_ms - activity.from_ms);
-      const auto column = static_cast<std::size_t>(
-          std::clamp(share * PlottedActivity::columns, 0.0, PlottedActivity::columns - 1.0));
+      const std::size_t column = activity.column_at(selection.time().milliseconds(samples.front().step));
       for (PanelMaker& maker : makers) maker.add(samples, column);
     });
     for (std::size_t value = 0; value < names.size() && !makers[value].empty(); ++value) {

@@ -12,6 +12,10 @@ struct Curve {
     double high = -infinity;  ///< Below `low` if the column has no value.
   };
 
+  void add(std::size_t column, double value) {
+    columns[column] = {std::min(columns[column].low, value), std::max(columns[column].high, value)};
+  }
+
   std::string name;
   std::vector<LowAndHigh> columns = std::vector<LowAndHigh>(PlottedActivity::columns);
 };
@@ -20,6 +24,7 @@ struct Curve {
 struct CurvePanel {
   std::string title;
   std::vector<Curve> curves;
+  bool ends_with_mean = true;
 };
 
 /// For the recorders of the selected neurons that have samples in the selected steps.

@@ -243,7 +243,7 @@ class Figure {
     for (const double value : ticks(bottom, top, 6))
       draw_level(box, y_of(value), fmt::format("{:.6g}", value));
     for (std::size_t place = 0; place < panel.curves.size(); ++place) {
-      const bool is_mean = place + 1 == panel.curves.size();
+      const bool is_mean = panel.ends_with_mean && place + 1 == panel.curves.size();
       Line line{{}, is_mean ? Label().color : color_of(place), is_mean ? 1.6 : 0.8};
       for (std::size_t column = 0; column < PlottedActivity::columns; ++column) {
         const auto [low, high] = panel.curves[place].columns[column];
@@ -251,8 +251,8 @@ class Figure {
         if (low < high) line.points.push_back({box.left + static_cast<double>(column), y_of(low)});
       }
       if (line.points.size() == 1) line.points.push_back({line.points[0].x - 3, line.points[0].y});
-      add_legend(panel.curves[place].name, box.top + line_height * (static_cast<double>(place) + 0.5),
-                 line.color);
+      add_legend(shortened(panel.curves[place].name),
+                 box.top + line_height * (static_cast<double>(place) + 0.5), line.color);
       if (!line.points.empty()) add(std::move(line));
     }
     draw_time_axis(box);

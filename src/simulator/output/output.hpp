@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "simulator/model/branches/recordings.hpp"
+#include "simulator/model/vitals.hpp"
 
 namespace spikemux::sim {
 
@@ -105,8 +106,9 @@ void export_weights(const Model& model, SynapseType type, WeightFormat format,
                     const std::filesystem::path& output,
                     const std::function<void(const WeightRow&)>& produce);
 
-/// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.
-/// Returns the last step that the folder's record holds.
-Step plot_run(const RunFolder& run, const SpikeFilter& filter, const std::filesystem::path& output);
+/// A raster, the populations' rates, the `vitals` unless neurons are chosen, the recorders' samples and where
+/// the time went, as .svg, .png or .pdf. Returns the last step that the folder's record holds.
+Step plot_run(const RunFolder& run, const SpikeFilter& filter, const std::filesystem::path& output,
+              const VitalsCourse& vitals = {});
 
 }  // namespace spikemux::sim

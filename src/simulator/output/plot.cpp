@@ -5,6 +5,7 @@
 #include "base/reading.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/figure.hpp"
+#include "simulator/output/vitals_curves.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -51,7 +52,8 @@ WallTime read_wall_time(const Path& file) {
 
 }  // namespace
 
-Step plot_run(const RunFolder& run, const SpikeFilter& filter, const Path& output) {
+Step plot_run(const RunFolder& run, const SpikeFilter& filter, const Path& output,
+              const VitalsCourse& vitals) {
   const Renderer render = renderer_for(output);
   Selection selection(run, filter);
   if (selection.steps().last < selection.steps().first) {
@@ -60,8 +62,11 @@ Step plot_run(const RunFolder& run, const SpikeFilter& filter, const Path& outpu
   }
   OutputStream out(output);
   const PlottedActivity activity = measure_activity(selection);
-  out.write(render(draw_figure(activity, measure_curves(selection, activity),
-                               run.has_report ? read_wall_time(run.path / "report.json") : WallTime())));
+  std::vector<CurvePanel> panels;
+  if (!filter.population && !filter.neurons) panels = vitals_panels(vitals, activity);
+  std::ranges::move(measure_curves(selection, activity), std::back_inserter(panels));
+  out.write(render(
+      draw_figure(activity, panels, run.has_report ? read_wall_time(run.path / "report.json") : WallTime())));
   out.finish();
   return selection.last_step();
 }

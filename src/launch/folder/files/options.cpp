@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 19> specs{{
+constexpr std::array<OptionSpec, 20> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -27,6 +27,7 @@ constexpr std::array<OptionSpec, 19> specs{{
      "How often each learned weight is saved; it is replayed from there"},
     {"disk-budget", "SIZE|none", "none",
      "The most that the run's folder may hold on each disk, such as 500GB"},
+    {"stop-above", "HZ|never", "never", "Save and stop if a population fires faster for half a second"},
     {"audit", nullptr, "off", "Compute a digest of every delivery"},
     {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
@@ -200,6 +201,8 @@ Settings settings_from(const Options& options) {
   }
   if (!value("disk-budget").is("none")) settings.disk_budget = value("disk-budget").bytes();
   if (!value("racks").is("none")) settings.racks = value("racks").names("none, or names with commas between");
+  if (const Value above = value("stop-above"); !above.is("never"))
+    settings.stop_above_hz = above.number("never or a positive rate in Hz", 1e-9);
   settings.balances = value("shares").is("auto");
   if (!settings.balances && !value("shares").is("equal")) {
     settings.engine.shares =

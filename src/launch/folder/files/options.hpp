@@ -34,11 +34,13 @@ struct Settings {
   std::optional<double> duration_ms;
   CheckpointPolicy::When checkpoint_when = CheckpointPolicy::When::automatic;
   double checkpoint_every_ms = 0;
+  double keep_every_ms = 0;  ///< 0 for never.
   CheckpointPolicy::Replayable weights = CheckpointPolicy::Replayable::automatic;
   double weights_every_ms = 0;  ///< 0 if the run chooses.
   int checkpoints_per_cycle = 0;
   std::optional<std::uint64_t> disk_budget;
   std::vector<std::string> racks;
+  std::optional<double> stop_above_hz;
   Worker workers = 0;  ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
   std::uint32_t spares = 0;
