@@ -156,6 +156,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 | File | Decision | Replaced by |
 | --- | --- | --- |
+| [kept-checkpoints](kept-checkpoints.md) | A checkpoint is kept for branches by hard links, of which saving and recovery know nothing. | |
 | [branching](branching.md) | A branch gets its past from its first recovery, which also searches the origin's folder. | |
 | [branch-changes](branch-changes.md) | A branch keeps its origin's values, and rewrites the saved state as it loads it. | |
 | [first-twins](first-twins.md) | A branch stores which twin the others' trains follow. | |

@@ -134,6 +134,9 @@ struct CheckpointPolicy {
   /// Unless it is 0, it takes the place of that: all slices are stored once in so many checkpoints, in shares
   /// of about equal size.
   int checkpoints_per_cycle = 0;
+  /// Unless it is 0 or the run `never` saves, it also saves after the interval that reaches each multiple of
+  /// it, and keeps that checkpoint: see kept_checkpoints.hpp.
+  Step keep_period = 0;
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.

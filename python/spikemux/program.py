@@ -42,6 +42,7 @@ SWITCHES = {
     "racks": {False: "none"},
     "spares": {False: "0"},
     "stop_above": {False: "never"},
+    "keep_every": {False: "never"},
     "trace": {False: "off"},
 }
 # ... and these cannot be turned off.

@@ -36,6 +36,7 @@ class Status:
     earlier_results: str = ""  # Why an earlier release's results in the run may be wrong.
     witness: str = ""  # Its address, if the run has one.
     witness_away: str = ""  # Why the run waits for it.
+    kept_steps: list[int] = field(default_factory=list)  # For `from_step` of a branch.
     measured_step: int = 0  # Of the next two, which are empty until the run has made 500 ms.
     rates_hz: dict[str, float] = field(default_factory=dict)  # By population.
     weights: list[dict[str, Any]] = field(default_factory=list)  # By learning projection, as in the JSON.
@@ -267,8 +268,8 @@ def branch(
 ) -> Run:
     """A new run from the origin's last saved step, with other stimuli or parameters but the same wiring.
 
-    With `resume=True` it goes on with `out` if that holds this branch already. `from_step` names the origin's
-    last saved step, if a crash has left that open.
+    With `resume=True` it goes on with `out` if that holds this branch already. `from_step` names a step that
+    the origin has kept, or its last saved one if a crash has left that open.
     """
     command: list[PathLike] = ["branch", Run(origin), "--out", Run(out), *_assignments(set)]
     if model is None:

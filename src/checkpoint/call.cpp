@@ -42,6 +42,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"periods of bases", policy.base_period},
           {"slices at once", static_cast<std::uint64_t>(policy.slices_at_once)},
           {"checkpoints per cycle", static_cast<std::uint64_t>(policy.checkpoints_per_cycle)},
+          {"periods of kept checkpoints", policy.keep_period},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
           {"memories of their machines", options.witness.memory != nullptr ? 1U : 0U},
           {"needs for a witness", options.witness.is_required ? 1U : 0U},

@@ -10,6 +10,7 @@
 #include "checkpoint/recovery/final_check.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
+#include "checkpoint/saving/keeping.hpp"
 #include "exchange/group/buffers.hpp"
 #include "exchange/group/member.hpp"
 
@@ -94,6 +95,9 @@ IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule
 Counts IntervalLoop::run() {
   std::exception_ptr error;
   try {
+    // A recovery may have taken a checkpoint that was stored, but not yet kept.
+    if (start_.checkpoint && is_kept_step(options_, start_.saved))
+      keep_for_good(context_, *start_.checkpoint);
     while (step_ < last_step() && advance()) {
     }
     const Counts counts = end();
@@ -145,7 +149,7 @@ bool IntervalLoop::is_last(const Ballot& tally) const {
 
 bool IntervalLoop::saves_at(Step step, const Ballot& tally) const {
   const When when = options_.checkpoints.when;
-  return (when == When::periodic && step % period_steps_ == 0) ||
+  return is_kept_step(options_, step) || (when == When::periodic && step % period_steps_ == 0) ||
          (when == When::automatic && (tally.any & vote_not_yet) == 0);
 }
 
@@ -261,6 +265,8 @@ std::uint64_t IntervalLoop::intervals_before_a_save() const {
   std::uint64_t due = last_step();
   if (options_.checkpoints.when == When::periodic)
     due = std::min(due, (step_ / period_steps_ + 1) * period_steps_);
+  if (const std::uint64_t period = options_.checkpoints.keep_period; period > 0)
+    due = std::min(due, (step_ / period + 1) * period);
   return (due - 1) / options_.interval_steps - step_ / options_.interval_steps;
 }
 
@@ -282,7 +288,7 @@ void IntervalLoop::checkpoint() {
   add_state(job);
   const bool has_two_bases = earlier_base > 0 && job.base && job.base->step != earlier_base;
   const bool is_anchor = log_ && log_->anchor() == step_;  // which the final checkpoint may need
-  job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor;
+  job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_->submit(std::move(job));
   if (form_ != Form::brief_and_base) return;
@@ -385,6 +391,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   }
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
+  job.is_kept = is_kept_step(options_, step_);
   job.totals = simulation_.totals();
   if (context_.rank() == 0) job.history = simulation_.history(step_);
 }

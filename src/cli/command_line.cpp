@@ -178,7 +178,7 @@ class CommandLine {
         ->delimiter(',');
     branch
         .add_option("--from-step", request_.from_step,
-                    "The origin's last saved step, if a crash has left that open")
+                    "A step that the origin has kept, or its last saved one if a crash has left that open")
         ->type_name("STEP")
         ->check(CLI::Range(Step{1}, max_step).description(""));
     branch.add_flag("--allow-no-effect", request_.allows_no_effect, "Accept changes that can have no effect");
@@ -366,7 +366,7 @@ class CommandLine {
         add_command("plan", "Predict memory, disk space and traffic, without building the network", plan);
     add_model(planning);
     add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers", "duration",
-                           "checkpoint-every", "weights-every", "evict-after"});
+                           "checkpoint-every", "keep-every", "weights-every", "evict-after"});
     planning.get_option("--threads")->description("Thread partitions in each process (default: 1)");
     add_machines(planning);
     add_text(planning, "--disks", "D", "How many disks hold the run (default: 1, a folder that all share)",

@@ -14,6 +14,7 @@
 #include "launch/status/vitals_file.hpp"
 #include "launch/status/vitals_text.hpp"
 #include "simulator/model/values/names.hpp"
+#include "spikemux/kept_checkpoints.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -64,6 +65,7 @@ int status(const Arguments& arguments) {
   const launch::RunStatus run = status_of(arguments.request.folder);
   const std::string doubt = launch::mention_earlier_results(arguments.request.folder);
   const sim::VitalsCourse vitals = last_vitals_of(arguments.request.folder);
+  const std::vector<Step> kept = kept_steps(*make_system_disk(), arguments.request.folder);
   if (arguments.json) {
     nlohmann::ordered_json json = {{"state", name_of(run.state)},
                                    {"done_step", run.done_step},
@@ -74,6 +76,7 @@ int status(const Arguments& arguments) {
     if (!run.witness.empty()) json["witness"] = run.witness;
     if (!run.witness_away.empty()) json["witness_away"] = run.witness_away;
     if (!doubt.empty()) json["earlier_results"] = doubt;
+    if (!kept.empty()) json["kept_steps"] = kept;
     if (run.runaway)
       json["runaway"] = {{"population", run.runaway->population}, {"rate_hz", rounded(run.runaway->rate_hz)}};
     if (!vitals.readings.empty()) add_vitals(json, vitals.readings.back(), vitals.legend);
@@ -82,6 +85,7 @@ int status(const Arguments& arguments) {
   }
   fmt::print(answers(), "state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
              run.done_step, run.last_saved_step);
+  if (!kept.empty()) fmt::print(answers(), "kept steps       {}\n", fmt::join(kept, " "));
   if (!run.waiting_for.empty())
     fmt::print(answers(), "waiting for      {}\n", launch::name_ranks(run.waiting_for));
   if (!run.witness_away.empty())

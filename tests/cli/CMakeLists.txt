@@ -35,7 +35,7 @@ if(SPIKEMUX_SANITIZE)
 endif()
 if(SPIKEMUX_SANITIZE)
   leave_out(long_record)  # millions of spikes
-  leave_out(learning_cortex quotas room_for_slices)  # millions of synapses
+  leave_out(kept_checkpoints learning_cortex quotas room_for_slices)  # millions of synapses
   leave_out(nestml)  # test_engine and test_nestml run its code
 endif()
 # These are about input and folders, which one thread reads.

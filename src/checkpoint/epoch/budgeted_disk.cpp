@@ -132,7 +132,8 @@ void BudgetedDisk::remove(const Path& path) {
   const std::uint64_t bytes = budget_ ? size_unless_unread(disk_, path) : 0;
   disk_.remove(path);
   const std::lock_guard lock(mutex_);
-  allowance_ += bytes;
+  // A kept checkpoint may still hold the file, so whoever may measure does that instead.
+  if (keeps_to_grant_) allowance_ += bytes;
 }
 
 std::uint64_t BudgetedDisk::free_bytes(const Path& folder) {

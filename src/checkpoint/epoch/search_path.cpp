@@ -4,15 +4,19 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/files/sealed_file.hpp"
+#include "spikemux/kept_checkpoints.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
 
 bool sees_first_part(Disk& disk, const Origin& origin) {
-  const Path folder = checkpoints_in(origin.folder);
-  return std::ranges::any_of(parse_all<CheckpointId>(disk.list(folder)), [&](const CheckpointId& id) {
-    return id.step == origin.step && !has_vanished(disk, folder / id.name() / PartName().name());
-  });
+  const auto is_in = [&](const Path& folder) {
+    return std::ranges::any_of(parse_all<CheckpointId>(disk.list(folder)), [&](const CheckpointId& id) {
+      return id.step == origin.step && !has_vanished(disk, folder / id.name() / PartName().name());
+    });
+  };
+  return is_in(checkpoints_in(origin.folder)) ||
+         is_in(checkpoints_in(kept_folder(origin.folder, origin.step)));
 }
 
 /// Collective. The ranks that share the origin's folder with this one. Machines that share the branch's need
@@ -34,6 +38,13 @@ std::vector<Rank> sharers_of_origin(const Context& context) {
 }
 
 }  // namespace
+
+std::vector<Path> SearchedFolder::states(const Context& context, StateKind kind) const {
+  std::vector<Path> all;
+  if (of_origin) all = states_and_copies_in(kept_folder({}, context.origin_step()), kind);
+  std::ranges::move(states_and_copies_in({}, kind), std::back_inserter(all));
+  return all;
+}
 
 SearchPath search_path(const Context& context, bool with_origin) {
   SearchPath folders;

@@ -14,6 +14,9 @@ struct SearchedFolder {
   const Path& path(const Context& context) const {
     return of_origin ? context.origin.value().folder : context.folder;
   }
+  /// Where states of that kind may lie, relative to path(). An origin's kept ones come first, since it may be
+  /// removing the others.
+  std::vector<Path> states(const Context& context, StateKind kind) const;
   /// What the files that count here were written under.
   Digest model(const Context& context) const {
     return of_origin ? context.origin.value().model : context.model;

@@ -37,7 +37,7 @@ std::map<Rank, Bytes> list_for_examiners(const Context& context, const SearchPat
   for (const SearchedFolder& folder : folders) {
     if (folder.of_origin && id.step > context.origin_step()) continue;
     const Path& top = folder.path(context);
-    for (const Path& states : states_and_copies_in({}, kind)) {
+    for (const Path& states : folder.states(context, kind)) {
       const auto names = parse_all<PartName>(list_unless_broken(context.disk, top / states / id.name()));
       // Someone may have copied the files here.
       if (!names.empty() && !folder.of_origin) context.disk.sync_folder(top / states / id.name());
@@ -221,7 +221,8 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
                                            StateKind kind) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
-    for (const Path& states : states_and_copies_in(folder.path(context), kind)) {
+    for (const Path& place : folder.states(context, kind)) {
+      const Path states = folder.path(context) / place;
       // What is not among the checkpoints gets removed, while the run can do without a base or a copy.
       const bool is_needed = states == checkpoints_in(folder.path(context));
       const std::vector<std::string> names =

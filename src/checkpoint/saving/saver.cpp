@@ -9,6 +9,7 @@
 #include "checkpoint/epoch/summary.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/commit.hpp"
+#include "checkpoint/saving/keeping.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
@@ -280,6 +281,8 @@ void Saver::commit(Commit commit) {
   if (job.finishes) record_.complete();
 
   const Counts counts = sum_over_processes(context_, commit.counts);
+  // All have their files by now, and a crash after the mark could not make up for this.
+  if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, job.base, chain});
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
   declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt);

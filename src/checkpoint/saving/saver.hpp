@@ -32,6 +32,7 @@ struct SaveJob {
   std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;
   bool finishes = false;       ///< That end is no stop, so the first site must get all of the record.
+  bool is_kept = false;        ///< Its checkpoint stays for good.
   bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
 };
 

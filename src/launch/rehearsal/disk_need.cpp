@@ -75,16 +75,19 @@ struct State {
   }
 };
 
+/// With so many checkpoints of --keep-every, which each hold on to all that they build on.
 double state_bytes(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
-                   const State& state, bool is_branch) {
+                   const State& state, bool is_branch, double kept) {
   const bool is_automatic = settings.weights == Replayable::automatic;
   const bool are_all_whole = state.weights == 0 || settings.weights == Replayable::copied ||
                              settings.checkpoints_per_cycle == 1 ||
                              settings.checkpoint_when == CheckpointPolicy::When::never ||
                              (is_automatic && plan.weight_bytes < least_sliced_bytes / margin);
-  if (are_all_whole) return state.whole_checkpoints();
+  const double kept_whole = kept * state.whole_files * state.whole();
+  if (are_all_whole) return state.whole_checkpoints() + kept_whole;
   if (settings.weights_every_ms > 0)  // two bases, and briefs that build on two whole checkpoints
-    return 2 * state.whole() + 2 * state.anchor() + 3 * state.whole_files * state.rest;
+    return 2 * state.whole() + 2 * state.anchor() + 3 * state.whole_files * state.rest +
+           kept * (state.whole() + state.anchor() + state.whole_files * state.rest);
 
   const double cycle = settings.checkpoints_per_cycle;
   const double widest = widest_slice(model);  // A link has whole slices.
@@ -93,7 +96,8 @@ double state_bytes(const sim::Model& model, const Settings& settings, const sim:
   // A whole checkpoint stays until all slices are stored again. A branch's second one may be whole.
   const bool has_cheap_wholes = is_automatic && plan.weight_bytes <= most_cheap_bytes * margin;
   const double with_anchor = chain + (has_cheap_wholes || is_branch ? state.anchor() : 0);
-  return std::max(with_anchor, has_cheap_wholes ? state.whole_checkpoints() : 0);
+  const double kept_chains = kept * (chain + (has_cheap_wholes ? state.anchor() : 0));
+  return std::max(with_anchor, has_cheap_wholes ? state.whole_checkpoints() : 0) + kept_chains;
 }
 
 /// Of what a disk holds after one of so many is evicted. Of an even number, the opposite one can then take
@@ -131,8 +135,10 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   const State state{.weights = processes * plan.weight_bytes,
                     .rest = processes * (rest + file_bytes),
                     .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
-  const double states = state_bytes(model, settings, plan, state, use.is_branch) +
-                        (use.is_branch ? state.anchor() : 0) + 3 * state.whole_files * tail / use.disks;
+  const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
+  const double states = state_bytes(model, settings, plan, state, use.is_branch, kept) +
+                        (use.is_branch ? state.anchor() : 0) +
+                        (3 + kept) * state.whole_files * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
   // With its spare. A text is far shorter than its tree.
   const double model_copy = 2 * (model.parsed_bytes / 4 + stored_edge_bytes(model));

@@ -17,12 +17,14 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 20> specs{{
+constexpr std::array<OptionSpec, 21> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
     {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
     {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
+    {"keep-every", "MS|never", "never",
+     "Model time between checkpoints that are kept for good, to branch from"},
     {"weights-every", "MS|auto|checkpoint|Ncheckpoints", "auto",
      "How often each learned weight is saved; it is replayed from there"},
     {"disk-budget", "SIZE|none", "none",
@@ -189,6 +191,11 @@ Settings settings_from(const Options& options) {
     settings.checkpoint_when = CheckpointPolicy::When::periodic;
     settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
   }
+  if (const Value every = value("keep-every"); !every.is("never")) {
+    settings.keep_every_ms = every.number("never or a positive time in ms", 1e-9);
+    if (settings.checkpoint_when == CheckpointPolicy::When::never)
+      throw InputError("--checkpoint-every never saves nothing to keep; give --keep-every never with it");
+  }
   if (const Value every = value("weights-every"); every.is("checkpoint")) {
     settings.weights = CheckpointPolicy::Replayable::copied;
   } else if (const auto checkpoints = every.count_of("checkpoints", slice_count)) {
@@ -301,7 +308,8 @@ CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
           settings.weights,
           settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0,
           0,
-          settings.checkpoints_per_cycle};
+          settings.checkpoints_per_cycle,
+          settings.keep_every_ms > 0 ? steps(settings.keep_every_ms) : 0};
 }
 
 }  // namespace spikemux::launch

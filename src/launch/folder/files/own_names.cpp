@@ -131,8 +131,9 @@ bool is_transient_name(std::string_view name) {
 
 bool is_stored_name(std::string_view name) {
   return tells_of_a_step(name) || name == "bases" || name == "slices" || name == "copies" ||
-         name == "copied-slices" || name == "spare-bases" || is_numbered(name, "part", ".state") ||
-         is_numbered(name, "copy", ".state") || belongs_to_model_copy(name);
+         name == "copied-slices" || name == "spare-bases" || name == "kept" ||
+         is_numbered(name, "part", ".state") || is_numbered(name, "copy", ".state") ||
+         belongs_to_model_copy(name);
 }
 
 bool is_probe(std::string_view name) { return name.starts_with("machine") && name.ends_with(".probe"); }

@@ -28,6 +28,7 @@
 #include "simulator/model/branches/section_names.hpp"
 #include "simulator/model/branches/wiring_difference.hpp"
 #include "simulator/model/document/document.hpp"
+#include "spikemux/kept_checkpoints.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 #include "spikemux/witnessed_step.hpp"
@@ -159,6 +160,35 @@ Step step_by_witness_of(const Path& folder, const Manifest& manifest) {
   }
 }
 
+/// Whether the run in `folder` keeps that step. A disk that has replaced a lost one lacks what was kept
+/// before.
+bool may_keep(const Path& folder, const Manifest& manifest, Step step, Rank members) {
+  if (manifest.has_changes()) return false;  // A script's model is known only at its last saved step.
+  const auto disk = make_system_disk();
+  if (std::ranges::binary_search(kept_steps(*disk, folder), step)) return true;
+  return members > 1 && settings_from(manifest.options).keep_every_ms > 0 &&
+         step < last_saved_step(*disk, folder);
+}
+
+/// A run that goes on removes its checkpoints sooner than a branch could load one, so that must be a kept
+/// one.
+void check_live_origin(const Request& request, Rank members) {
+  const Path& folder = request.origin.value();
+  const auto refuse = [&](std::string_view advice) {
+    throw OriginOutOfStep(fmt::format("{} is in use{}", folder.string(), advice));
+  };
+  const std::optional<Manifest> manifest = readable_manifest(folder);
+  if (!manifest || manifest->has_changes() || last_saved_step(*make_system_disk(), folder) == 0)
+    refuse("; stop its run, or let it finish, before you branch from it");
+  // Machines would pick different steps, and a budget has no room for a checkpoint that was not planned.
+  const bool may_keep_now = members == 1 && !settings_from(manifest->options).disk_budget;
+  if (request.from_step ? !may_keep(folder, *manifest, *request.from_step, members) : !may_keep_now) {
+    refuse(
+        "; stop its run, or give one of the steps that its --keep-every has kept as --from-step, "
+        "which `status` lists");
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank members,
@@ -171,10 +201,8 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
   };
   std::string why;
   const auto state = unless_left_to_others(members, read_state, &why);
-  if (state && !has_ended(*state)) {
-    throw OriginOutOfStep(folder.string() +
-                          " is in use; stop its run, or let it finish, before you branch from it");
-  }
+  const bool is_live = state && !has_ended(*state);
+  if (is_live) check_live_origin(request, members);
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
@@ -183,12 +211,32 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     point->ambiguous_gains_ = conversion::doubtful_gains(folder, judged, point->model());
     point->ambiguous_gains_.insert(judged.scripts_gains.begin(), judged.scripts_gains.end());
     point->doubt_ = doubt_about_duration(folder, manifest);
-    point->find_last_step(request, members, reservation);
+    if (!point->find_kept_step(request.from_step, members, is_live))
+      point->find_last_step(request, members, reservation);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
   if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
   return point;
+}
+
+bool BranchPoint::find_kept_step(std::optional<Step> step, Rank members, bool is_live) {
+  if (step ? !may_keep(folder_, manifest_, *step, members) : !is_live) return false;
+  const auto disk = make_system_disk();
+  require_own_label(folder_);
+  if (!step) {
+    step = keep_last_checkpoint(*disk, folder_);
+    say(fmt::format(
+        "{} is going on, so its last checkpoint is now kept in {}; you may remove that folder once "
+        "its branches are simulating",
+        folder_.string(), kept_folder(folder_, *step).string()));
+  }
+  // To refuse before the build if a part is missing.
+  if (members == 1) open_checkpoint(*disk, kept_folder(folder_, *step), *step);
+  const std::optional<Digest> model = model_of_files(*disk, folder_);
+  if (!model) throw InputError(folder_.string() + " holds no intact saved checkpoint");
+  origin_ = Origin{absolute(folder_), *step, *model};
+  return true;
 }
 
 void BranchPoint::find_last_step(const Request& request, Rank members, Reservation& reservation) {
@@ -200,8 +248,10 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   const Step witnessed = request.consent.lost_steps ? 0 : step_by_witness_of(folder_, manifest_);
   if (const std::optional<Step> step = request.from_step) {
     if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
-      throw InputError(fmt::format("{} is saved up to step {}, which is after --from-step {}",
-                                   folder_.string(), saved, *step));
+      throw InputError(
+          fmt::format("{} is saved up to step {}, which is after --from-step {}; `status` lists any steps "
+                      "that it has kept",
+                      folder_.string(), saved, *step));
     const std::optional<Digest> model = model_of_files(*disk, folder_);
     if (!model) throw InputError(folder_.string() + " holds no intact saved checkpoint");
     // To refuse before the build if a part is missing.

@@ -15,10 +15,10 @@ struct OriginOutOfStep : InputError {
 
 class BranchPoint {
  public:
-  /// Only reads the folder. Throws InputError if the run is alive, or its last step is not saved. Returns
-  /// null if the folder is missing or damaged, and other `members` of the command may make up for that. It
-  /// then notes how far the folder shows that the run has come, and likewise how far another disk may have
-  /// saved it.
+  /// Only reads the folder, but keeps a live run's checkpoint. Throws InputError if the step is not saved.
+  /// Returns null if the folder is missing or damaged, and other `members` of the command may make up for
+  /// that. It then notes how far the folder shows that the run has come, and likewise how far another disk
+  /// may have saved it.
   static std::unique_ptr<BranchPoint> open(const Request& request, Rank members, Reservation& reservation);
 
   BranchPoint(const Path& folder, Manifest manifest, std::optional<Step> from_step)
@@ -43,6 +43,8 @@ class BranchPoint {
   void pass_on(Manifest& branch, const sim::Model& model, bool accepts_earlier_results) const;
 
  private:
+  /// False if the branch begins at an ended run's last step. Without a `step`, it keeps a live run's newest.
+  bool find_kept_step(std::optional<Step> step, Rank members, bool is_live);
   void find_last_step(const Request& request, Rank members, Reservation& reservation);
   /// The request's file must not undo what the origin got from --set or from its script, unless the user says
   /// so.

@@ -59,6 +59,8 @@ void Session::check_new_run() try {
   };
   if (wanted.has_changes() && (model.last_step == 0 || std::ranges::any_of(model.recorders, samples_weights)))
     throw InputError("a run that a script changes needs a duration above 0, and can have no weight_sampler");
+  if (wanted.has_changes() && settings_from(wanted.options).keep_every_ms > 0)
+    throw InputError("a run that a script changes takes no --keep-every, since only its end can be branched");
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
   if (!holds_a_run()) {

@@ -1,0 +1,64 @@
+#include "checkpoint/saving/keeping.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/saving/anchor_copy.hpp"
+#include "spikemux/kept_checkpoints.hpp"
+
+namespace spikemux {
+
+Path kept_folder(const Path& run_folder, Step step) {
+  return checkpoint::checkpoints_in(run_folder) / "kept" / fmt::format("step{:010}", step);
+}
+
+namespace checkpoint {
+namespace {
+
+/// A damaged file is left out, since a recovery may be about to mend it.
+void link_or_copy(Disk& disk, const Path& from, const Path& to, const std::string& tag) try {
+  if (disk.link(from, to) || disk.open(to) != nullptr) return;
+  const SealedFile source(disk, from, FileKind::part);
+  NewFile copy(disk, to, tag);
+  copy_and_verify(source, copy);
+  copy.replace();
+} catch (const Damage& damage) {
+  if (!has_vanished(disk, from) && damage.file != from) throw;
+}
+
+}  // namespace
+
+bool is_kept_step(const RunOptions& options, Step step) {
+  const Step period = options.checkpoints.keep_period;
+  if (period == 0 || step == 0 || options.checkpoints.when == CheckpointPolicy::When::never) return false;
+  return step / period > (step - 1) / options.interval_steps * options.interval_steps / period;
+}
+
+void keep_state(Disk& disk, const Path& run_folder, Step step, const NeededState& state,
+                const std::string& tag) {
+  const Path kept = kept_folder(run_folder, step);
+  for (const Path& states : states_and_copies_in({}, state.kind)) {
+    const Path place = states / state.id.name();
+    const auto parts = parse_all<PartName>(list_unless_broken(disk, run_folder / place));
+    if (parts.empty()) continue;
+    disk.make_folder(kept / place);
+    for (const PartName& part : parts)
+      link_or_copy(disk, run_folder / place / part.name(), kept / place / part.name(), tag);
+    for (Path each = place; !each.empty(); each = each.parent_path()) disk.sync_folder(kept / each);
+    for (const Path& each : {kept, kept.parent_path(), checkpoints_in(run_folder)}) disk.sync_folder(each);
+  }
+}
+
+void keep_for_good(const Context& context, const SavedCheckpoint& saved) {
+  std::vector<NeededState> states = states_needed_by(saved);
+  if (saved.base) states.push_back({.id = *saved.base, .kind = StateKind::base});
+  // The processes of a folder take turns, so each state is listed once.
+  const std::span<const Rank> here = context.sites.ranks_on(context.site());
+  for (std::size_t at = std::ranges::find(here, context.rank()) - here.begin(); at < states.size();
+       at += here.size())
+    keep_state(context.disk, context.folder, saved.id.step, states[at], writer_tag(context.epoch));
+}
+
+}  // namespace checkpoint
+}  // namespace spikemux

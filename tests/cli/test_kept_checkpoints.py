@@ -1,0 +1,93 @@
+"""Branches from checkpoints that a run has kept, and from a run that is going on."""
+
+import shutil
+
+import pytest
+from cluster import Cluster, kill_all
+from lab import ENDLESS, MODEL
+
+
+def check_branch(lab, origin, step, *options):
+    """With the same model, it must equal the reference from time 0, with the learned weights."""
+    out = f"from-{origin}-{step}"
+    lab.call("branch", origin, "--out", out, "--from-step", step, "--duration", step // 10 + 20, *options)
+    assert lab.report(out)["first_step"] == step
+    lab.check(out)
+
+
+@pytest.mark.parametrize("weights_every", ["checkpoint", "4checkpoints", 20])
+def test_a_branch_begins_at_any_kept_step(lab, weights_every):
+    saving = ("--checkpoint-every", 9, "--weights-every", weights_every, "--keep-every", 50)
+    lab.call("run", MODEL, "--out", "run", "--duration", 120, "--processes", 2, *saving)
+    lab.call("resume", "run", "--duration", 250, "--processes", 3)
+    lab.check()
+    assert lab.status()["kept_steps"] == [501, 1002, 1500, 2001, 2500]
+    for step in (501, 1500):
+        check_branch(lab, "run", step, "--processes", 2)
+
+    shutil.rmtree(lab.path / "run/checkpoints/kept/step0000001002")
+    refusal = lab.call("branch", "run", "--out", "no", "--from-step", 1002, expect=2).stderr
+    assert "`status` lists any steps that it has kept" in refusal
+    assert "--keep-every never" in lab.call("resume", "run", "--checkpoint-every", "never", expect=2).stderr
+
+
+def test_automatic_saves_keep_the_same_steps_through_a_crash(lab):
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--keep-every", 300)
+    run.when(lambda s: len(s.get("kept_steps", [])) >= 2, "two kept steps")
+    run.crash()
+    lab.finish()
+    last = lab.report()["last_step"]
+    assert lab.status()["kept_steps"] == list(range(3000, last + 1, 3000))
+    check_branch(lab, "run", 3000)
+
+
+def test_a_run_that_is_going_on_can_be_branched(lab):
+    run = lab.start_endless(2, "--weights-every", "4checkpoints", "--keep-every", 60_000)
+    run.when_saved_again()
+    assert "in use" in lab.call("branch", "run", "--out", "no", "--from-step", 300, expect=2).stderr
+    branch = lab.start("branch", "run", "--out", "new", folder="new")
+    branch.when_saved_again()
+    branch.stop()
+    step = lab.report("new")["first_step"]
+    assert f"now kept in run/checkpoints/kept/step{step:010}" in branch.log
+    run.when_saved_again()
+    run.when_saved_again()  # By now it has removed its own names of those files.
+    check_branch(lab, "run", step)
+    run.stop()
+
+
+def test_a_budget_counts_what_is_kept_and_plan_foresees_it(lab):
+    options = ("--duration", 3000, "--keep-every", 30, "--threads", 1)
+
+    def planned(*words):
+        return lab.call("plan", MODEL, *words).stdout.rpartition("--disk-budget ")[2].split()[0]
+
+    lab.call("run", MODEL, "--out", "run", *options, "--disk-budget", planned(*options))
+    assert len(lab.status()["kept_steps"]) == 100
+    unplanned = planned("--duration", 3000, "--threads", 1)
+    done = lab.call("run", MODEL, "--out", "tight", *options, "--disk-budget", unplanned, expect=None)
+    assert done.returncode != 0 and "budget" in done.stderr
+
+
+def test_a_kept_step_of_a_live_cluster_outlasts_a_lost_disk(lab):
+    origin = Cluster(lab, 3)
+    runs = origin.start_endless(3, "--weights-every", "4checkpoints", "--keep-every", 150)
+    runs[0].when(lambda s: s["last_saved_step"] > 3000, "a later save")
+    kill_all(runs[1:2])
+    shutil.rmtree(lab.path / "disk1")
+    runs[1] = origin.resume(1)
+    runs[1].when_saved_again()
+
+    branch = Cluster(lab, 3)
+    branch.folders = [f"branch{each}" for each in branch.all]
+
+    def start(machine, *words):
+        places = (origin.folders[machine], "--out", branch.folders[machine], *branch.host_options(machine))
+        return branch.start(machine, "branch", *places, "--duration", 200, *words)
+
+    refused = start(0)
+    assert refused.end() == 2 and "--from-step" in refused.log
+    assert [each.end() for each in [start(machine, "--from-step", 1500) for machine in branch.all]] == [0] * 3
+    assert lab.report("branch0")["first_step"] == 1500
+    lab.check("branch0")
+    runs[0].when_saved_again()
