@@ -82,6 +82,8 @@ With 43,000 empty segments and their 43,000 copies in one folder, a `resume` sta
 Most of what is left is listing and sorting the names.
 
 The fault simulation has seeds with a tiny head and tiny stripes. Its reader had assumed that a recovery mends all damage, which no longer holds in the seeds that leave the record unread. The check at the finish is unchanged.
+For the same reason, those seeds lose no further disk once one has been damaged: one seed in 9,000 lost the second copy before any round had found the first one's bad sector. That is the price of this design on two or three disks.
+Another seed found that a former keeper removed its outdated head under a reader, once it held stripes. It now leaves that alone.
 
 ## What is left
 

@@ -143,11 +143,17 @@ void SeriesArchive::merge(std::span<const SegmentPiece> pieces) const {
   merged.finish();
 }
 
+/// A former keeper gets nothing in place of its head, which someone may be reading.
+bool SeriesArchive::is_left_over(const SegmentId& segment) const {
+  return segment.range.after < share_.foreign_through &&
+         share_.lists.at(static_cast<std::size_t>(series_)).steps_of(segment).empty();
+}
+
 void SeriesArchive::remove_others(Step through) {
   std::vector<bool> needed(segments_.size());
   for (const SegmentPiece& piece : pieces_) needed[piece.segment] = true;
   for (std::size_t i = 0; i < segments_.size(); ++i) {
-    if (needed[i] || segments_[i].range.last > through) continue;
+    if (needed[i] || segments_[i].range.last > through || is_left_over(segments_[i])) continue;
     discard(context_.disk, folder_ / segments_[i].name(series_));
     sizes_.erase(segments_[i]);
   }

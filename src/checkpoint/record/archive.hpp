@@ -39,6 +39,7 @@ std::vector<Piece> pieces_within(const std::vector<Piece>& pieces, StepRange ran
 struct SiteShare {
   SegmentLists lists;
   StepSet steps;
+  Step foreign_through = 0;  ///< The end of the head, unless the site is a keeper.
 };
 
 /// All that count in the site's folder, whether it must hold them or not.
@@ -74,6 +75,7 @@ class SeriesArchive {
   std::span<const SegmentPiece> worth_merging(Epoch earliest);
   std::uint64_t bytes_of(const SegmentId& segment);
   void merge(std::span<const SegmentPiece> pieces) const;
+  bool is_left_over(const SegmentId& segment) const;
   void remove_others(Step through);
 
   const Context& context_;

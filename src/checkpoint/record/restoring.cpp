@@ -239,6 +239,7 @@ RestoredRecord restore_copies(const Context& context, const RecordSurvey& survey
                           .facts = {.proven_for = proven_for, .checks = survey.own().check_times()}};
   find_head(context, survey, through, restored);
   const Step head_end = spreads_record(context) ? std::min(restored.facts.head_end, through) : through;
+  if (!context.is_keeper(context.site())) restored.share.foreign_through = head_end;
   for (const Series series : context.kept_series()) {
     Restorer restorer(context, survey, series, {head_end, through});
     restorer.find_holdings();
