@@ -46,3 +46,31 @@ def test_a_run_resumes_and_branches_by_the_content_of_its_equations(lab):
     lab.call("resume", "run", "--duration", 100, "--processes", 1, "--threads", 3)
     lab.call("compare", "run", "whole")
     lab.call("verify", "run")
+
+
+def test_a_rules_weights_are_replayed_from_slices_and_a_branch_keeps_its_traces(lab):
+    rule = f"""weight = 2
+synapse_type = "own"
+receptor_type = 2
+[[synapse_type]]
+name = "own"
+model = "{DATA / "tagged.nestml"}"
+schedule = [{{ start = 30, params = {{ top = 50 }} }}]
+"""
+    network = MODEL.replace("equations/", f"{DATA}/").partition("weight = 2")[0]
+    (lab.path / "model.toml").write_text(network + rule)
+    lab.call("run", "model.toml", "--out", "whole")
+    saving = ("--checkpoint-every", 7, "--weights-every", "4checkpoints")
+    lab.call("run", "model.toml", "--out", "run", "--duration", 60, "--processes", 2, *saving)
+    assert (lab.path / "run" / "checkpoints" / "slices").is_dir()
+
+    branch = ("branch", "run", "--duration", 100, "--set")
+    refused = lab.call(*branch, "synapse_type.own.params.tau_y=9", "--out", "refused", expect=2)
+    assert "keeps the parameters that shape its traces" in refused.stderr
+    lab.call(*branch, "synapse_type.own.params.rate=0.01", "--out", "slower")
+    lab.call("resume", "run", "--duration", 100, "--processes", 3)
+    lab.check(model="model.toml")
+    run, whole, slower = (
+        lab.call("weights", each, "--synapse-type", "own").stdout for each in ("run", "whole", "slower")
+    )
+    assert run == whole != slower

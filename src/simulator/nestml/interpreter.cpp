@@ -280,9 +280,11 @@ void Interpreter::run(const Block& block) {
   for (const std::string_view name : declared) locals_.erase(locals_.find(name));
 }
 
-void Interpreter::join(Scope& otherwise, const Scope& then, Node condition) {
-  for (auto& [name, variable] : otherwise)
-    variable.node = graph_.select(condition, then.at(name).node, variable.node);
+/// `scope` gets its first entries back, since a caller may hold one while a function branches.
+void Interpreter::join(Scope& scope, Scope& then, Node condition) {
+  for (auto& [name, variable] : then)
+    variable.node = graph_.select(condition, variable.node, scope.at(name).node);
+  std::swap(scope, then);
 }
 
 void Interpreter::run_where(Node condition, const Block& then, const Block& otherwise) {

@@ -75,7 +75,7 @@ class Interpreter {
 
   void run(const Statement& statement);
   void assign(const Statement& statement);
-  void join(Scope& otherwise, const Scope& then, Node condition);
+  void join(Scope& scope, Scope& then, Node condition);
   Value value_of_name(const Expression& name);
   Value value_of_operation(const Expression& operation);
   Value arithmetic(const Expression& operation, const Value& a, const Value& b);

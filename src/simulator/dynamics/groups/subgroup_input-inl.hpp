@@ -19,10 +19,10 @@ namespace {  // NOLINT(cert-dcl59-cpp,google-build-namespaces): other files have
 using D = hn::CappedTag<double, max_doubles>;
 using V = hn::Vec<D>;
 using Mask = hn::Mask<D>;
-constexpr D d;
-constexpr std::size_t lanes = hn::MaxLanes(d);
+inline constexpr D d;
+inline constexpr std::size_t lanes = hn::MaxLanes(d);
 /// How far ahead each row of input is fetched.
-constexpr std::size_t prefetch_bytes = 256;
+inline constexpr std::size_t prefetch_bytes = 256;
 
 HWY_INLINE V load_cells(const double* cells) { return hn::LoadU(d, cells); }
 /// Into the low bits of each lane.
@@ -89,14 +89,14 @@ HWY_INLINE Mask are_exact(V excitatory, V inhibitory, V limit) {
 }
 
 /// Bit i stands for the subgroup's neuron first + i.
-HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double step,
-                                const SubgroupOutput& output) {
+HWY_NOINLINE inline void note_overflow(std::uint32_t bits, std::size_t first, double step,
+                                       const SubgroupOutput& output) {
   if (bits == 0) return;
   const Spike where = {static_cast<Step>(step), output.neurons[first + std::countr_zero(bits)]};
   if (output.overflow.step == 0 || where < output.overflow) output.overflow = where;
 }
 
-HWY_NOINLINE void stop_decays(Subgroup& subgroup) {
+HWY_NOINLINE inline void stop_decays(Subgroup& subgroup) {
   for (std::size_t first = 0; first < subgroup.size; first += lanes) {
     for (std::size_t index = variable::potential; index < subgroup.variables; ++index) {
       hn::Store(stop_decay(d, index, hn::Load(d, &subgroup.at(first, index))), d, &subgroup.at(first, index));
