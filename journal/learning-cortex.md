@@ -29,7 +29,9 @@ and all three killed. No cue came between 5 s and 3,595 s.
 | 3 × 500 | 16.5M | 1,150 s | 2.45–2.81 Hz | 5.51–6.38 Hz | 2.8 Hz | 20.2 Hz | 1.8 Hz |
 | 3 × 1,000 | 33M | 2,644 s | 2.63–2.93 Hz | 5.45–6.08 Hz | 2.5 Hz | 24.5 Hz | 1.7 Hz |
 
-Their assemblies have 20 and 40 neurons. Both ran before the changes of 0.9.0 to the witness, the record and the slices. A copy of 10 × 4,000 neurons, with 440M synapses and an assembly of 160, ran for 26 s. It fired at 2.94 to 3.00 and 5.5 Hz, with a CV of 0.8, and its uncued half went from 2.3 to 17.1 Hz.
+Their assemblies have 20 and 40 neurons. Both ran before the changes of 0.9.0 to the witness, the record and the slices. The smaller ran a second time with `--keep-every 900000 --stop-above 20`, and gave the same digests of the record and the weights.
+
+A copy of 10 × 4,000 neurons, with 440M synapses and an assembly of 160, ran for 26 s. It fired at 2.94 to 3.00 and 5.5 Hz, with a CV of 0.8, and its uncued half went from 2.3 to 17.1 Hz.
 
 The size of 10M was only planned: 5.5 GB for each of 256 processes. An hour with all spikes recorded needs 4 TB on one shared folder.
 
