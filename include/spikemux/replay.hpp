@@ -3,7 +3,7 @@
 // A *whole* checkpoint has the items of Simulation::save(). A *brief* one has none of the replayable state,
 // but some *slices* of that may be stored beside it. It holds a log of every source's spikes since any of
 // that state was last stored, or since step 0. A *base* has whole items too, but lies on each process's own
-// disk alone: it shortens a replay, and nothing is lost with it.
+// disk alone: it shortens a replay, and nothing is lost with it. So do *fresh* slices.
 #pragma once
 
 #include <functional>
@@ -51,7 +51,8 @@ class SpikeTrains {
 };
 
 /// What gives the replayable state of `step`. Slices that were stored at different steps are replayed in
-/// *stages*, each from one of those steps to the next. Otherwise there is one stage.
+/// *stages*, each from one of those steps to the next. Otherwise there is one stage. A stage may have no
+/// steps.
 struct Past {
   Step step = 0;  ///< In the last stage, the checkpoint's.
   Step base_step = 0;

@@ -129,7 +129,7 @@ struct CheckpointPolicy {
   /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
   Step base_period = 0;
   /// For an application with slices: so many go into each checkpoint, as far as the disks allow. With 0,
-  /// enough go in to keep a recovery within two minutes.
+  /// enough go in to keep a recovery within `longest_recovery`.
   int slices_at_once = 0;
   /// Unless it is 0, it takes the place of that: all slices are stored once in so many checkpoints, in shares
   /// of about equal size.
@@ -137,6 +137,17 @@ struct CheckpointPolicy {
   /// Unless it is 0 or the run `never` saves, it also saves after the interval that reaches each multiple of
   /// it, and keeps that checkpoint: see kept_checkpoints.hpp.
   Step keep_period = 0;
+  /// What a fault should cost at most, where the policy leaves the choice. A longer time spares saving.
+  Duration longest_recovery = std::chrono::seconds(120);
+  /// For an application that may go on without a machine. Otherwise a lost disk must be filled anew, and
+  /// slices are sent so rarely that their replay takes as long as that.
+  bool may_evict = false;
+  /// On several disks, so many of the oldest slices also go into each checkpoint as fresh ones. With 0,
+  /// enough do to recover within a minute if no disk is lost. They take only spare room.
+  int fresh_at_once = 0;
+  /// On several disks, slices that would take so long to copy are sent beside the later checkpoints, and
+  /// count only once they have arrived. Given counts of slices wait however long it takes, unless this is 0.
+  Duration longest_wait_for_slices = std::chrono::seconds(3);
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.
@@ -227,7 +238,7 @@ struct RunResult {
   /// How many this call began.
   std::uint64_t whole_checkpoints = 0;
   std::uint64_t brief_checkpoints = 0;
-  std::uint64_t bases = 0;
+  std::uint64_t bases = 0;       ///< Also the links of fresh slices.
   std::uint64_t part_bytes = 0;  ///< Of this process's file of the final checkpoint, if it wrote one.
   Duration saving_cost{};  ///< An estimate of all that checkpoints took from `simulate`, also beside it.
 };

@@ -46,7 +46,16 @@ SWITCHES = {
     "trace": {False: "off"},
 }
 # ... and these cannot be turned off.
-ALWAYS_ON = ("weights_every", "routing", "sharing", "shares", "witness", "timeout", "progress_timeout")
+ALWAYS_ON = (
+    "weights_every",
+    "recover_within",
+    "routing",
+    "sharing",
+    "shares",
+    "witness",
+    "timeout",
+    "progress_timeout",
+)
 # A run keeps these flags, so to leave one out would not turn it off.
 STORED_FLAGS = ("audit",)
 

@@ -58,6 +58,12 @@ std::uint64_t usual_state_bytes(Simulation& simulation, bool logs) {
   return logs ? bytes - std::min(bytes, simulation.replayer()->replayable_bytes()) : bytes;
 }
 
+std::string in_words(Duration time) {
+  return time == std::chrono::minutes(2)
+             ? "two minutes"
+             : fmt::format("{:.0f} s", std::chrono::duration<double>(time).count());
+}
+
 /// All processes' samples together then fill a segment that is too large to be merged again.
 std::size_t spill_samples_of(Rank processes) { return std::max<std::size_t>(480'000 / processes, 1 << 10); }
 
@@ -76,9 +82,10 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       start_(start),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
-      cadence_(
-          {scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value()),
-          start.log && bounds_recovery(options.checkpoints) ? FormChoice::longest_period : Cadence::longest),
+      cadence_({scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value()),
+               start.log && bounds_recovery(options.checkpoints) ? longest_period(options.checkpoints)
+                                                                 : Cadence::longest,
+               shortest_period(options.checkpoints)),
       brief_bytes_(usual_state_bytes(simulation, start.log.has_value())),
       step_(start.step),
       cut_step_(start.step),
@@ -138,6 +145,7 @@ Ballot IntervalLoop::simulate_interval() {
   interval.last = std::min(interval.last, last_step());
   samples_.take_from(simulation_, interval);
   if (log_) log_->add(simulation_.replayer()->fired());
+  if (next_log_) next_log_->add(simulation_.replayer()->fired());
   step_ = interval.last;
   observer_.on_interval(interval);
   return tally;
@@ -247,7 +255,7 @@ Ballot IntervalLoop::cast_ballot() {
     if (is_laying()) ballot.any |= vote_not_yet;
     // Until it is complete, a fault goes back to the save before it.
     if (still_saving && forms_ && bounds_recovery(options_.checkpoints) &&
-        work_until(now) - saved_work_ >= FormChoice::longest_period)
+        work_until(now) - saved_work_ >= longest_period(options_.checkpoints))
       ballot.any |= vote_overdue;
   }
   return ballot;
@@ -288,7 +296,8 @@ void IntervalLoop::checkpoint() {
   add_state(job);
   const bool has_two_bases = earlier_base > 0 && job.base && job.base->step != earlier_base;
   const bool is_anchor = log_ && log_->anchor() == step_;  // which the final checkpoint may need
-  job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept;
+  job.yields_to_end =
+      options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept && !job.fresh;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_->submit(std::move(job));
   if (form_ != Form::brief_and_base) return;
@@ -367,6 +376,7 @@ SaveJob IntervalLoop::cut_record() {
 void IntervalLoop::add_state(SaveJob& job) {
   saver_->await_commit(checkpoint_step_);
   report_saved();
+  if (next_log_) settle_sending(job.ends_run);
   if (forms_) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
@@ -382,8 +392,20 @@ void IntervalLoop::add_state(SaveJob& job) {
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {
     const bool has_link = forms_->chosen_slices() != 0;
-    ask_for_room(forms_->chain(), brief_bytes_, forms_->chosen_slices());
-    const std::span<std::byte> room = has_link ? add_link(job, forms_->chain()) : room_for_items();
+    const std::optional<Chain>& sending = forms_->sending();
+    ask_for_room(forms_->chain(), brief_bytes_,
+                 sending ? sending->links.back().slices : forms_->chosen_slices());
+    std::span<std::byte> room = has_link ? add_link(job, forms_->chain()) : room_for_items();
+    if (sending && !next_log_) {
+      job.chain = *sending;
+      job.link = write_slices(sending->links.back().slices, StateKind::slices, room);
+      job.sends_link_apart = true;
+      next_log_.emplace(context_.placement, context_.rank(), step_);
+    }
+    if (const Slices fresh = forms_->fresh_slices(); fresh != 0) {
+      job.fresh = write_slices(fresh, StateKind::base, room);
+      ++so_far_.result.bases;
+    }
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
@@ -394,6 +416,18 @@ void IntervalLoop::add_state(SaveJob& job) {
   job.is_kept = is_kept_step(options_, step_);
   job.totals = simulation_.totals();
   if (context_.rank() == 0) job.history = simulation_.history(step_);
+}
+
+void IntervalLoop::settle_sending(bool ends_run) {
+  const bool is_sent =
+      !holds_anywhere(context_.communicator, Channel::main, !saver_->has_sent(next_log_.value().anchor()));
+  if (is_sent) {
+    forms_->on_link_sent(saver_->link_time());
+    log_ = std::exchange(next_log_, {});
+  } else if (ends_run) {
+    forms_->give_up_sending();
+    next_log_.reset();
+  }
 }
 
 void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Slices slices) {
@@ -410,6 +444,8 @@ void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Sl
   sizes = all_reduce(context_.communicator, Channel::main, sizes, Reduction::sum);
   std::uint64_t bytes = sizes[context_.rank()] + (is_alone ? link : 0);
   for (const Rank owner : context_.ring.layout_for(chain).copied_to(context_.rank())) bytes += sizes[owner];
+  if (const Slices fresh = forms_ ? forms_->fresh_slices() : 0; fresh != 0)
+    bytes += brief_bytes_ + forms_->own_bytes_in(fresh);
   if (context_.keeps_record()) bytes += context_.kept_series().size() * sizes.back();
   // A single disk copies a whole checkpoint once a brief one builds on it.
   if (is_alone && follows_whole_ && form_ != Form::whole) bytes += simulation_.state_bytes();
@@ -418,13 +454,20 @@ void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Sl
 }
 
 std::span<std::byte> IntervalLoop::add_link(SaveJob& job, const Chain& chain) {
-  const std::span<std::byte> room = room_for_items();
+  std::span<std::byte> room = room_for_items();
   job.chain = chain;
-  job.link = begin_part(context_, step_, log_->anchor(), {}, StateKind::slices);
-  job.link->hold_in(room);
-  log_->save(*simulation_.replayer(), chain.links.back().slices, *job.link);
+  job.link = write_slices(chain.links.back().slices, StateKind::slices, room);
   log_.emplace(context_.placement, context_.rank(), step_);
-  return room.subspan(std::min(room.size(), job.link->item_bytes()));
+  return room;
+}
+
+std::unique_ptr<PartWriter> IntervalLoop::write_slices(Slices slices, StateKind kind,
+                                                       std::span<std::byte>& room) {
+  std::unique_ptr<PartWriter> part = begin_part(context_, step_, log_->anchor(), {}, kind);
+  part->hold_in(room);
+  log_->save(*simulation_.replayer(), slices, *part);
+  room = room.subspan(std::min(room.size(), part->item_bytes()));
+  return part;
 }
 
 std::span<std::byte> IntervalLoop::room_for_items() {
@@ -465,19 +508,21 @@ void IntervalLoop::count_cost() {
 }
 
 void IntervalLoop::tell_of_cost(Duration age) {
-  if (age < FormChoice::longest_recovery) return;
+  if (age < std::chrono::minutes(2)) return;
   const double percent = 100.0 * so_far_.result.saving_cost / age;
   if (percent <= std::max<double>(Cadence::budget_percent, 2 * so_far_.told_percent)) return;
   so_far_.told_percent = percent;
   observer_.on_notice(
-      fmt::format("saving takes about {:.1f}% of the time, to keep a recovery within two minutes; faster "
-                  "disks, a faster network or more machines would lower that",
-                  percent));
+      fmt::format("saving takes about {:.1f}% of the time, to keep a recovery within {}; faster "
+                  "disks, a faster network, more machines or a longer time for a recovery would lower that",
+                  percent, in_words(options_.checkpoints.longest_recovery)));
 }
 
 void IntervalLoop::tell_of_long_replay() {
   const auto minutes = std::chrono::floor<std::chrono::minutes>(forms_->expected_replay());
-  if (minutes < std::max(FormChoice::longest_recovery, 2 * so_far_.told_replay)) return;
+  if (minutes < std::max({options_.checkpoints.longest_recovery, forms_->allowed_replay() * 3 / 2,
+                          2 * so_far_.told_replay}))
+    return;
   so_far_.told_replay = minutes;
   observer_.on_notice(fmt::format(
       "storing what is learned does not keep up, so a recovery would now replay for about {} minutes",
@@ -489,8 +534,9 @@ void IntervalLoop::tell_of_slow_copies() {
   if (time <= 2 * so_far_.told_lost_disk) return;
   so_far_.told_lost_disk = time;
   observer_.on_notice(
-      fmt::format("the disks or the network are too slow to make up for a lost disk within two minutes; "
+      fmt::format("the disks or the network are too slow to make up for a lost disk within {}; "
                   "that would take about {} s",
+                  in_words(options_.checkpoints.longest_recovery),
                   std::chrono::ceil<std::chrono::seconds>(time).count()));
 }
 

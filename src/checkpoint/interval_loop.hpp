@@ -65,10 +65,14 @@ class IntervalLoop {
   void verify_files() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
+  /// Collective. The chain takes the link that was sent apart, if it has arrived.
+  void settle_sending(bool ends_run);
   /// Collective, before a save with a checkpoint of so many bytes, and a link with those slices.
   void ask_for_room(const Chain& chain, std::uint64_t part_bytes, Slices slices);
   /// Begins the log anew. Gives what is left of the room for items.
   std::span<std::byte> add_link(SaveJob& job, const Chain& chain);
+  /// Takes what it needs from the front of the `room`.
+  std::unique_ptr<PartWriter> write_slices(Slices slices, StateKind kind, std::span<std::byte>& room);
   std::span<std::byte> room_for_items();
   void write_base();
   void report_saved();
@@ -103,7 +107,8 @@ class IntervalLoop {
   TimePoint checkpoint_work_ = work_until(scheduler_.now());
   TimePoint saved_work_ = checkpoint_work_;
   std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
-  std::optional<FormChoice> forms_;                  // likewise
+  std::optional<SpikeLog> next_log_;                 // since the link that is being sent apart
+  std::optional<FormChoice> forms_;                  // with `log_`
   FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun
   // Kept, since fresh pages would cost more than writing. The saver reads it until its job is done.
   LargeArray<std::byte> held_items_;

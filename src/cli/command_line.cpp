@@ -365,12 +365,23 @@ class CommandLine {
     CLI::App& planning =
         add_command("plan", "Predict memory, disk space and traffic, without building the network", plan);
     add_model(planning);
-    add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers", "duration",
-                           "checkpoint-every", "keep-every", "weights-every", "evict-after"});
+    add_options(planning,
+                {"processes", "threads", "compression", "sharing", "shares", "workers", "duration",
+                 "checkpoint-every", "keep-every", "weights-every", "recover-within", "evict-after"});
     planning.get_option("--threads")->description("Thread partitions in each process (default: 1)");
     add_machines(planning);
     add_text(planning, "--disks", "D", "How many disks hold the run (default: 1, a folder that all share)",
              [this](const std::string& text) { arguments_.disks = whole_number<Machine>("--disks", text); });
+    const auto take_factor = [this](double factor) {
+      if (!(factor >= 1e-6 && factor <= 1e9)) throw InputError("--real-time-factor must be from 1e-6 to 1e9");
+      arguments_.real_time_factor = factor;
+    };
+    planning
+        .add_option_function<double>(
+            "--real-time-factor", take_factor,
+            "Wall seconds for one of model time, for the figures of an hour (default: 1)")
+        ->type_name("F")
+        ->take_last();
     planning.add_flag("--branch", arguments_.plans_branch, "Give the disk space of a branch of such a run");
     add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");

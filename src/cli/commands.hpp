@@ -35,6 +35,7 @@ struct Arguments {
   std::optional<Rank> rank;
   std::optional<Machine> machines;
   Machine disks = 1;
+  double real_time_factor = 1;
   bool plans_branch = false;
   bool json = false;
   bool binary = false;

@@ -10,6 +10,7 @@
 #include "cli/printing.hpp"
 #include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/rehearsal/disk_need.hpp"
+#include "launch/rehearsal/hourly_storage.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -19,7 +20,7 @@ namespace spikemux::cli {
 namespace {
 
 void print_json(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
-                const launch::DiskUse& use, double disk_bytes) {
+                const launch::DiskUse& use, double disk_bytes, const launch::HourlyStorage& hourly) {
   const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
   nlohmann::ordered_json json = {
       {"neurons", model.neurons()},
@@ -41,6 +42,10 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
       {"checkpoint_bytes", whole(plan.checkpoint_bytes)},
       {"weight_bytes", whole(plan.weight_bytes)},
       {"disk_bytes", whole(disk_bytes)},
+      {"storage",
+       {{"real_time_factor", hourly.real_time_factor},
+        {"written_bytes_per_hour", whole(hourly.written_bytes)},
+        {"metadata_calls_per_hour", whole(hourly.metadata_calls)}}},
       {"entries_per_interval", plan.entries},
       {"bytes_per_interval", plan.entry_bytes},
   };
@@ -50,7 +55,7 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
 }
 
 void print_text(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
-                const launch::DiskUse& use, double disk_bytes) {
+                const launch::DiskUse& use, double disk_bytes, const launch::HourlyStorage& hourly) {
   const auto row = [](std::string_view name, double bytes) {
     fmt::print(answers(), "  {:<24}{:>10}\n", name, launch::size_text(bytes));
   };
@@ -68,6 +73,9 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   fmt::print(answers(), "\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
              model.interval_steps * model.step_ms, use.rate_hz, "entries", plan.entries);
   row("their bytes", plan.entry_bytes);
+  fmt::print(answers(), "\nAll disks, in an hour at a real-time factor of {}:\n", hourly.real_time_factor);
+  row("written", hourly.written_bytes);
+  fmt::print(answers(), "  {:<24}{:>10.3g}\n", "metadata calls", hourly.metadata_calls);
   const auto [unit, name] = disk_bytes < 1e9 ? std::pair(1e6, "MB") : std::pair(1e9, "GB");
   fmt::print(answers(), "\nThe folder of a {} to {:.10g} ms at {} Hz{}:\n  --disk-budget {:.15g}{}\n",
              use.is_branch ? "branch" : "run", model.last_step * model.step_ms, use.rate_hz,
@@ -91,8 +99,9 @@ int plan(const Arguments& arguments) {
   }
   const sim::Plan plan = sim::plan(model, settings.processes, layout.workers, settings.engine, rate_hz);
   const launch::DiskUse use{layout.machines.count(), arguments.disks, arguments.plans_branch, rate_hz};
-  (arguments.json ? print_json : print_text)(model, layout, plan, use,
-                                             launch::disk_need(model, settings, plan, use));
+  (arguments.json ? print_json : print_text)(
+      model, layout, plan, use, launch::disk_need(model, settings, plan, use),
+      launch::hourly_storage(model, settings, plan, use, arguments.real_time_factor));
   return launch::exit_finished;
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "checkpoint/saving/fresh_choice.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -32,7 +33,10 @@ struct SizedHost final : Replayer {
 /// One process, which takes itself for one of two sites.
 class Forms : public testing::Test {
  protected:
-  Forms() { communicator.join(); }
+  Forms() {
+    communicator.join();
+    policy.longest_wait_for_slices = Duration::max();  // Each link has arrived with its checkpoint.
+  }
 
   void begin(std::uint64_t megabytes) {
     host.bytes = megabytes * 1'000'000;
@@ -121,6 +125,75 @@ TEST_F(Forms, KeepTheReplayAndTheRoomBoundedForADearDayAndACheapOne) {
     ASSERT_LE(chain.links.size(), 16U);
     ASSERT_LE(choice->chosen_bytes(), host.bytes / 5);
     ASSERT_LE(mean_age_s(), 90);
+  }
+}
+
+TEST_F(Forms, SendSlicesAsRarelyAsALostDiskAndTheUserAllow) {
+  host.is_sliced = true;
+  struct Case {
+    Duration longest_recovery;
+    bool may_evict;
+    Duration replay;
+  };
+  // It takes 128 s to send all slices, and so twice that to fill a new disk.
+  for (const auto& [longest_recovery, may_evict, replay] :
+       {Case{120s, false, 256s}, Case{120s, true, 80s}, Case{600s, true, 440s}}) {
+    policy.longest_recovery = longest_recovery;
+    policy.may_evict = may_evict;
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    begin(8700);
+    while (step < 5000) {
+      after(9s);
+      choice->on_saved(3s);
+      choice->on_link_stored(2s * std::popcount(choice->chosen_slices()));
+      ASSERT_LE(checkpoint::mean_age(choice->chain(), checkpoint::SliceSizes({}), step, true), 41);
+    }
+    EXPECT_NEAR(choice->expected_replay() / 1.0s, replay / 1.0s, replay / 6.0s);
+  }
+}
+
+TEST_F(Forms, KeepTheReplayAndTheRoomBoundedWithLinksThatAreSentApart) {
+  host.is_sliced = true;
+  policy = {.may_evict = true};
+  begin(6400);
+  for (int save = 0; save < 300; ++save) {
+    const int sent = choice->sending() ? std::popcount(choice->sending()->links.back().slices) : 0;
+    const int free = 77 - kept_slices() - sent;
+    disk.room = free * std::uint64_t{200'000'000};
+    if (sent > 0) {
+      log = checkpoint::SpikeLog(context.placement, 0, step);
+      choice->on_link_sent(1s * sent);
+    }
+    choice->on_simulated(9s);
+    choice->choose(step += 9, log, false, false, 0);
+    ASSERT_EQ(choice->chosen_slices(), 0U);
+    if (choice->sending()) {
+      ASSERT_LT(std::popcount(choice->sending()->links.back().slices), free);
+    }
+    ASSERT_EQ(choice->lacking_bytes(), 0U);
+    ASSERT_LE(choice->expected_replay(), 110s);
+  }
+}
+
+TEST_F(Forms, KeepFreshSlicesOnlyInSpareRoom) {
+  host.is_sliced = true;
+  begin(6400);
+  constexpr double slice_bytes = 100e6;
+  // The room shrinks, as when the record grows. It is in multiples of the weights.
+  for (const double room : {4.5, 4.0, 3.8, 3.5, 3.0, 2.5}) {
+    int fresh = 0;
+    for (int save = 0; save < 100; ++save) {
+      const double free = room * slice_count - 2 * kept_slices() - fresh;
+      disk.room = static_cast<std::uint64_t>(std::max(0.0, free) * slice_bytes);
+      after(9s);
+      choice->on_saved(3s);
+      ASSERT_LT(2 * std::popcount(choice->chosen_slices()) + std::popcount(choice->fresh_slices()), free);
+      ASSERT_EQ(choice->lacking_bytes(), 0U);
+      fresh = 0;
+      for (const checkpoint::Link& link : choice->chain().fresh) fresh += std::popcount(link.slices);
+    }
+    EXPECT_EQ(fresh > 0, room >= 4) << room;
+    EXPECT_LE(choice->expected_replay(), 85s);
   }
 }
 

@@ -211,3 +211,24 @@ def test_a_recovery_removes_the_filler_of_release_0_8_2(lab):
         shutil.copy(MODEL, folder / name)
     lab.call("resume", "run", "--duration", 60)
     assert not folder.exists()
+
+
+def test_plan_and_the_report_agree_on_the_bytes_and_calls_of_an_hour(lab):
+    (lab.path / "m.toml").write_text(network())
+    options = ("--processes", 2, "--checkpoint-every", 3, "--weights-every", "8checkpoints")
+    lab.call("run", "m.toml", "--out", "run", *options)
+    storage = lab.report()["storage"]
+    factor = 3600 * storage["written_bytes"] / storage["written_bytes_per_hour"] / 0.18
+    planned = json.loads(lab.call("plan", "m.toml", *options, "--real-time-factor", factor, "--json").stdout)
+    for key in "written_bytes_per_hour", "metadata_calls_per_hour":
+        assert 0.6 < planned["storage"][key] / storage[key] < 1.6, key
+
+
+def test_a_longer_recovery_plans_less_writing(lab):
+    (lab.path / "m.toml").write_text(network(sources=5000, targets=5000))
+    usual, patient = (
+        json.loads(lab.call("plan", "m.toml", "--recover-within", seconds, "--json").stdout)["storage"]
+        for seconds in (120, 600)
+    )
+    for key in "written_bytes_per_hour", "metadata_calls_per_hour":
+        assert patient[key] < usual[key] / 3

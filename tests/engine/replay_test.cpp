@@ -151,7 +151,9 @@ class Replaying : public testing::Test {
     };
     std::atomic<Digest> digest = 0;
     std::atomic<Step> replayed = 0;
-    spikemux::test::run_ranks(spikemux::test::make_machines(layout.processes), [&](Transport& transport) {
+    const Machines machines =
+        spikemux::test::make_machines(layout.processes, fresh_at_once > 0 ? layout.processes : 1);
+    spikemux::test::run_ranks(machines, [&](Transport& transport) {
       const auto scheduler = make_system_scheduler();
       const auto workers = make_thread_pool(layout.workers);
       Communicator communicator(transport, *scheduler, {});
@@ -164,8 +166,14 @@ class Replaying : public testing::Test {
       if (communicator.rank() == 0) observer.communicator = &communicator;
       const CheckpointPolicy policy{CheckpointPolicy::When::periodic, period,
                                     CheckpointPolicy::Replayable::replayed, base_period, slices_at_once};
-      const RunOptions run_options{scratch.path(), options.placement(model, layout.processes),
-                                   model.interval_steps, last_step, policy};
+      RunOptions run_options{scratch.path(), options.placement(model, layout.processes), model.interval_steps,
+                             last_step, policy};
+      if (fresh_at_once > 0) {  // which takes several disks
+        run_options.checkpoints.fresh_at_once = fresh_at_once;
+        if (layout.workers > 1) run_options.checkpoints.longest_wait_for_slices = {};
+        run_options.folder /= std::to_string(communicator.rank());
+        run_options.witness.candidates = {scratch.path()};
+      }
       replayed = run(engine, communicator, *disk, run_options, observer).replayed_steps;
       digest += engine.weights_digest(last_step).value();
       communicator.leave();
@@ -187,6 +195,7 @@ class Replaying : public testing::Test {
   Model model = model_from(learning_model("1.3"), 500);
   Step period = 1000;
   int slices_at_once = 0;
+  int fresh_at_once = 0;
   spikemux::test::Scratch scratch;
   std::unique_ptr<Disk> disk = make_system_disk();
 };
@@ -355,6 +364,21 @@ TEST_F(Replaying, PassesTheRegularCatchUpWithAModulator) {
   for (const Step step : {Modulation::period + 900, Modulation::period + 1000}) {
     run_to(step, {}, 0);
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
+}
+
+TEST_P(ReplayingRules, TakesUpFreshSlicesBetweenSentOnes) {
+  model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
+  period = 200;
+  slices_at_once = 5;
+  const std::vector<Layout> layouts = {
+      {.processes = 2},
+      {.processes = 2, .threads = 3, .workers = 3, .sharing = Sharing::by_source},
+      {.processes = 2, .threads = 2, .workers = 2, .delivery = {.block_neurons = 5, .own_row_ns = 0}},
+      {.processes = 2}};
+  fresh_at_once = 17;
+  for (Step step = 0; const Layout& layout : layouts) {
+    EXPECT_LE(run_to(step += 1201, layout, 0), 801U);
   }
 }
 

@@ -193,6 +193,10 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
     auto chains = chains_on(volume);
     while (chains.size() > most) chains.erase(chains.begin());
     for (const auto& [key, chain] : chains) {
+      for (const checkpoint::Link& link : chain.fresh) {
+        if (had_sleepers || key == chains.rbegin()->first)
+          bases.erase(checkpoint::states_in(run_folder, checkpoint::StateKind::base) / link.id.name());
+      }
       for (const checkpoint::Link& link : chain.links) {
         if (link.kind() == checkpoint::StateKind::slices || !chains.contains({link.id.step, link.id.epoch}))
           checkpoints.erase(checkpoint::states_in(run_folder, link.kind()) / link.id.name());

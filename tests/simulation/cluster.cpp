@@ -106,6 +106,9 @@ Plan Cluster::draw_plan(Machines machines) {
   if (around_.model.has_slices && !chance_.one_in(8)) {
     plan.checkpoints.base_period = 0;
     plan.checkpoints.slices_at_once = chance_.pick({0, 5, 13, 22, 32, 50});
+    // Not from `chance_`, so that a seed keeps its faults.
+    plan.checkpoints.fresh_at_once = std::array{0, 7, 20, 40}[mix(around_.model.seed ^ plans_.size()) % 4];
+    if (mix(around_.model.seed - plans_.size()) % 2 == 0) plan.checkpoints.longest_wait_for_slices = {};
   }
   return plan;
 }

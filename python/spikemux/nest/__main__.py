@@ -36,6 +36,7 @@ RUN_OPTIONS = (
     "witness",
     "racks",
     "checkpoint-every",
+    "recover-within",
     "disk-budget",
 )
 TASK_COUNTS = ("OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")

@@ -12,6 +12,7 @@ enum FieldTag : std::uint8_t {
   origin_tag = 3,
   chain_tag = 5,
   witness_tag = 7,
+  fresh_tag = 8,
   record_tag = 10
 };
 
@@ -33,6 +34,10 @@ Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chai
   if (!chain.empty()) {
     output.varint(chain_tag);
     output.array(chain.to_bytes());
+  }
+  if (!chain.fresh.empty()) {
+    output.varint(fresh_tag);
+    output.array(Chain{chain.fresh}.to_bytes());
   }
   if (run.witness) {
     Bytes field;
@@ -64,7 +69,9 @@ Description decode_description(ByteView bytes, const Path& file) {
     } else if (tag == origin_tag) {
       description.run.origin = Origin{{}, field.get<Step>(), field.get<Digest>(), field.get<Digest>()};
     } else if (tag == chain_tag) {
-      description.chain = Chain::from_bytes(field.rest());
+      description.chain.links = Chain::from_bytes(field.rest()).links;
+    } else if (tag == fresh_tag) {
+      description.chain.fresh = Chain::from_bytes(field.rest()).links;
     } else if (tag == witness_tag) {
       const auto key = field.get<std::uint64_t>();
       description.run.witness = WitnessName{field.text(), key};

@@ -135,6 +135,8 @@ PartReader::PartReader(SealedFile file) : file_(std::move(file)) {
     if (!input.empty()) anchor_ = input.get<Step>();
     chain_ = description.chain;
     if (anchor_ > header_.checkpoint.step) throw FormatError("its log begins too late");
+    if (!chain_.fresh.empty() && chain_.fresh.back().id.step > header_.checkpoint.step)
+      throw FormatError("its fresh slices are of a later step");
     chain_.check(anchor_);
   });
 }

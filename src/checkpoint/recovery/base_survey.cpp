@@ -47,7 +47,7 @@ std::optional<ReplayStart> find_links(const Context& context, const SearchPath& 
   for (const Link& link : chain.links) {
     PartSurvey& parts = start.links.emplace_back();
     if (link.id.step > context.origin_step() && !has_met_damage) {
-      parts = survey_headers(context, folders, link, observer);
+      parts = survey_headers(context, folders, link.id, link.kind(), observer);
     } else if (link.id.step > 0) {
       parts = survey_parts(context, folders, link.id, distrusted, observer, link.kind());
     }

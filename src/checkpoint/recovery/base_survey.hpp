@@ -1,7 +1,7 @@
 // Finds the stored state from which a brief checkpoint's replay can start.
 #pragma once
 
-#include "checkpoint/recovery/part_survey.hpp"
+#include "checkpoint/recovery/fresh_survey.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -15,6 +15,7 @@ struct ReplayStart {
   std::optional<CheckpointId> anchor = {};  ///< Unless it is step 0, or lost.
   bool has_doubled_anchor = false;
   std::vector<PartSurvey> links = {};  ///< For a chain, in place of `parts`: of each of its links.
+  FreshSurvey fresh = {};
 
   Step step() const { return id ? id->step : 0; }
 };

@@ -68,6 +68,15 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   const auto is_abandoned = [&](const CheckpointId& id) {
     return is_unnamed_rewriting(id) && is_last_save(context, mark);
   };
+  // A link that was sent apart joins a chain only after its own step.
+  const auto builds_on_unsaved = [&](const PartSurvey& parts) {
+    if (parts.anchor > saved || parts.chain.empty() || parts.chain.links.back().kind() != StateKind::slices)
+      return parts.anchor > saved;
+    const auto named = std::ranges::find_if(
+        all, [&](const CheckpointId& id) { return id.step == saved && id.epoch <= mark.epoch; });
+    return named == all.end() || !ancestry_of(context, folders, *named)
+                                      .chain.contains(parts.chain.links.back().id, StateKind::slices);
+  };
   const auto choose = [&](const CheckpointId& id, PartSurvey parts, ReplayStart replay) {
     if (choice.id && is_abandoned(*choice.id)) choice.condemned.push_back(*choice.id);
     choice.id = id;
@@ -79,7 +88,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     });
     choice.stands_in = is_superseded || is_unnamed_rewriting(id);
     if (is_superseded || may_vanish(id)) choice.parts.in_place = false;
-    if (is_superseded || (may_vanish(id) && choice.parts.anchor > saved))
+    if (is_superseded || (may_vanish(id) && builds_on_unsaved(choice.parts)))
       choice.replay.has_safe_anchor = false;
   };
   // An interrupted rewriting may lack copies that the checkpoint which it came from has. That one must stay
@@ -112,6 +121,10 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
       auto start = parts.chain.empty()
                        ? find_replay_start(context, folders, {lost, id.step}, options.distrusted, observer)
                        : find_links(context, folders, parts.chain, options.distrusted, observer, lost);
+      if (start && !parts.chain.empty()) {
+        start->fresh = find_fresh_links(context, folders, parts, options.distrusted, observer);
+        parts.chain.fresh = start->fresh.links;
+      }
       if (start) {
         choose(id, std::move(parts), std::move(*start));
       } else {

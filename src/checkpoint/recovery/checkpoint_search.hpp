@@ -24,6 +24,10 @@ struct CheckpointChoice {
   bool stands_in = false;  ///< The witness or the mark names another checkpoint of its step.
 
   Step step() const { return id ? id->step : 0; }
+  /// The step after which its replay begins.
+  Step replays_after() const {
+    return parts.chain.empty() ? replay.step() : parts.chain.stops().front().link.id.step;
+  }
   bool is_stored_anew() const { return !parts.in_place || !replay.has_safe_anchor; }
 };
 

@@ -19,6 +19,12 @@ CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryO
 void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
                         const Mark& mark) const {
   if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
+  if (const std::vector<Link>& unused = choice.replay.fresh.unused; !unused.empty()) {
+    Removal removal(context_);
+    removal.add_earlier([&](const CheckpointId& id) { return std::ranges::count(unused, id, &Link::id) > 0; },
+                        StateKind::base);
+    removal.carry_out(Channel::main);
+  }
   // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
   // would make four. So too with two bases.
   if (!choice.id || !choice.is_stored_anew()) return;

@@ -254,10 +254,10 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   return survey;
 }
 
-PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
-                          RunObserver& observer) {
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                          StateKind kind, RunObserver& observer) {
   std::vector<PartFile> files;
-  PartSurvey survey = read_headers(context, folders, link.id, link.kind(), {}, observer, files);
+  PartSurvey survey = read_headers(context, folders, id, kind, {}, observer, files);
   for (const PartFile& file : files) survey.unchecked.push_back(file.path);
   return survey;
 }
@@ -270,7 +270,7 @@ void verify_and_sync(Disk& disk, const Path& part) {
 
 Ancestry ancestry_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
   RunObserver unheard;
-  const PartSurvey survey = survey_headers(context, folders, {id}, unheard);
+  const PartSurvey survey = survey_headers(context, folders, id, StateKind::checkpoint, unheard);
   if (survey.missing.size() == id.parts) return {{0, id.step - 1}};
   if (!survey.anchor) return {{id.step + 1, id.step}};
   return {{survey.chain.empty() ? *survey.anchor : survey.chain.links[0].id.step, *survey.anchor},

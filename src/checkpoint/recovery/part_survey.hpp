@@ -64,8 +64,8 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
                         StateKind kind = StateKind::checkpoint);
 
 /// Collective. As survey_parts(), but it reads only the headers.
-PartSurvey survey_headers(const Context& context, const SearchPath& folders, const Link& link,
-                          RunObserver& observer);
+PartSurvey survey_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                          StateKind kind, RunObserver& observer);
 
 /// Throws Damage. Makes the content durable, since someone may have copied it here. A survey syncs the name.
 void verify_and_sync(Disk& disk, const Path& part);

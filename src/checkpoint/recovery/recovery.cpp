@@ -137,7 +137,7 @@ void time_replay(const Context& context, const CheckpointChoice& choice, Startin
   const TimePoint began = context.communicator.scheduler().now();
   replay();
   start.replay = context.communicator.scheduler().now() - began;
-  start.replayed_steps = choice.step() - choice.replay.step();
+  start.replayed_steps = choice.step() - choice.replays_after();
 }
 
 /// Sets `start.checkpoint` to the chosen one as it then is: in this layout, and with all that it needs on two
@@ -194,7 +194,7 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   if (!part.anchor()) return simulation.load(id.step, part);
   Replayer& host = replayer_of(simulation);
   time_replay(context, choice, start,
-              [&] { start.log = replay_log(context, host, part, part.chain(), choice.replay, links); });
+              [&] { start.log = replay_log(context, host, part, choice.parts.chain, choice.replay, links); });
   WithoutTrains items(part);
   host.load_brief(id.step, items);
 }
@@ -240,10 +240,10 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   }
 
   const bool needs_state = !spares_simulating(summary, options);
-  if (choice.parts.anchor && needs_state && choice.replay.step() < choice.step() &&
+  if (choice.parts.anchor && needs_state && choice.replays_after() < choice.step() &&
       is_first_on_machine(context.communicator)) {
     observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
-                                   choice.replay.step() + 1, choice.step()));
+                                   choice.replays_after() + 1, choice.step()));
   }
 
   StartingPoint start{.step = summary ? summary->step : choice.step(), .saved = choice.step()};

@@ -23,11 +23,20 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItem
 
 /// Holds two links at a time: one for its slices, and the next for its spikes.
 SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief, StepRange logged,
-                      const Chain& chain, const ReplayStart& start, const LinkFiles& links) {
+                      const Chain& kept, const ReplayStart& start, const LinkFiles& links) {
   if (!host.has_slices())
     throw InputError("the checkpoint is stored in slices, which this program cannot replay");
   const Step step = logged.last;
-  ChainItems stored(context, step, chain, start.links, links);
+  const std::vector<Stop> stops = kept.stops();
+  const Chain chain = chain_of(stops);
+  std::vector<PartSurvey> surveys;
+  surveys.reserve(stops.size());
+  for (const Stop& stop : stops)
+    surveys.push_back((stop.is_fresh ? start.fresh.parts : start.links).at(stop.nth));
+  const LinkFiles files = [&](std::size_t nth) {
+    return stops[nth].is_fresh ? surveys[nth] : links(stops[nth].nth);
+  };
+  ChainItems stored(context, step, chain, surveys, files);
   std::unique_ptr<OwnItems> base = stored.open(0);
   const auto replay_up_to = [&](std::size_t nth, ItemReader& items, Step anchor) {
     return replay_stage(context, host, chain.stage(nth - 1, step), base.get(), items, anchor);

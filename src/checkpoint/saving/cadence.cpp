@@ -4,8 +4,13 @@
 
 namespace spikemux::checkpoint {
 
-Cadence::Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period)
+double patience_of(const CheckpointPolicy& policy) {
+  return std::max(1.0, 1.0 * policy.longest_recovery / CheckpointPolicy().longest_recovery);
+}
+
+Cadence::Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period, Duration shortest_period)
     : longest_period_(longest_period),
+      shortest_period_(shortest_period),
       cost_(Duration(state_bytes / 3)),
       saved_(start),
       due_(start.time + period()) {}
@@ -37,7 +42,7 @@ Duration Cadence::on_saved(Moment now, double fixed_share) {
 }
 
 Duration Cadence::period() const {
-  return std::clamp<Duration>(cost_.value() * 100 / budget_percent, shortest, longest_period_);
+  return std::clamp<Duration>(cost_.value() * 100 / budget_percent, shortest_period_, longest_period_);
 }
 
 }  // namespace spikemux::checkpoint

@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 
-#include "spikemux/types.hpp"
+#include "spikemux/save_times.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -22,6 +22,11 @@ class UsualCost {
  private:
   std::array<Duration, 3> last_;
 };
+
+/// How many times as long as usual a recovery may take. At least 1.
+double patience_of(const CheckpointPolicy& policy);
+/// For noticing a fault, and for starting a process.
+inline constexpr Duration time_to_notice = std::chrono::seconds(10);
 
 /// A checkpoint's cost is the time that the simulation loses from its start until it is saved, against the
 /// pace before it. That covers the pause, and what syncing and copying take from the cores and the links.
@@ -41,7 +46,8 @@ class Cadence {
   static constexpr Duration harmless_cost = shortest * budget_percent / 100;
 
   /// Until checkpoints have been timed, it assumes a fast copy of `state_bytes` into the page cache.
-  Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period = longest);
+  Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period = longest,
+          Duration shortest_period = shortest);
 
   bool due(TimePoint now) const { return now >= due_; }
 
@@ -58,6 +64,7 @@ class Cadence {
   Duration period() const;
 
   Duration longest_period_;
+  Duration shortest_period_;
   UsualCost cost_;
   std::optional<Moment> begun_;  // while one is under way
   Moment saved_;

@@ -20,6 +20,14 @@ Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_sho
   return {to, next_chunk, copying.window};
 }
 
+void verify_and_publish(const Context& context, NewFile& own, std::deque<NewFile>& copies) {
+  for (NewFile& copy : copies) copy.file().begin_sync();
+  // A part is read back from its disk to be sent, so one fault there would spoil both of its files.
+  for (const NewFile& copy : copies) PartReader(context.disk, copy.unfinished_path()).verify();
+  own.publish();
+  for (NewFile& copy : copies) copy.publish();
+}
+
 /// The disks write while the network copies. False if the checkpoint was given up.
 bool publish_with_copies(const Context& context, NewFile& own, const Copying& copying, const Chain& chain) {
   const CopyLayout& layout = context.ring.layout_for(chain);
@@ -40,12 +48,8 @@ bool publish_with_copies(const Context& context, NewFile& own, const Copying& co
     }
     if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
-    for (NewFile& copy : copies) copy.file().begin_sync();
-    // A part is read back from its disk to be sent, so one fault there would spoil both of its files.
-    for (const NewFile& copy : copies) PartReader(context.disk, copy.unfinished_path()).verify();
   }
-  own.publish();
-  for (NewFile& copy : copies) copy.publish();
+  verify_and_publish(context, own, copies);
   return true;
 }
 
@@ -116,6 +120,12 @@ void store_link(const Context& context, PartWriter& part, Step step, const Chain
   const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
   sync_names(context, std::array{folder, folder.parent_path()});
   if (context.sites.count() == 1) copy_link_on_one_site(context, part, context.id_at(step));
+}
+
+void publish_link(const Context& context, NewFile& own, std::deque<NewFile>& copies, const CheckpointId& id) {
+  verify_and_publish(context, own, copies);
+  const Path folder = context.folder_of(id, StateKind::slices);
+  sync_names(context, std::array{folder, folder.parent_path(), checkpoints_in(context.folder)});
 }
 
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,

@@ -2,6 +2,8 @@
 // checkpoint_channel.
 #pragma once
 
+#include <deque>
+
 #include "checkpoint/epoch/context.hpp"
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
@@ -16,7 +18,7 @@ std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::o
 /// For this process's part. `tail_range` ends at the checkpoint's step.
 PartHeader header_of(const Context& context, StepRange tail_range);
 
-/// Seals a base's part, and syncs it. It asks nothing of other processes.
+/// Seals the part of a base or of a fresh link, and syncs it. It asks nothing of other processes.
 void store_base(const Context& context, PartWriter& part, Step step);
 
 struct Copying {
@@ -28,6 +30,9 @@ struct Copying {
 
 /// Seals the part of the `chain`'s last link, and makes it durable twice. A checkpoint must follow.
 void store_link(const Context& context, PartWriter& part, Step step, const Chain& chain, ChunkWindow window);
+
+/// Makes a link durable whose `copies` have arrived.
+void publish_link(const Context& context, NewFile& own, std::deque<NewFile>& copies, const CheckpointId& id);
 
 /// Seals the part, and makes it durable here and on the sites of its copies. `tail` ends at the checkpoint's
 /// step. Returns nothing, and leaves no file, if the checkpoint was given up.

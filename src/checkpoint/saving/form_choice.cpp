@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/saving/fresh_choice.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -15,12 +16,8 @@ using Replayable = CheckpointPolicy::Replayable;
 constexpr std::uint64_t least_replayable_bytes = 16 << 20;
 /// A whole checkpoint's cost counts as this until it has been measured.
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
-/// More slices than are owed shorten the replay, and may take this part of the time.
-constexpr double cheap_share = 0.02;
-/// For noticing a fault, and for starting a process.
-constexpr Duration time_to_notice = std::chrono::seconds(10);
-/// However long the build takes, since saving would otherwise take all the time.
-constexpr Duration least_replay = std::chrono::seconds(30);
+/// Likewise, the time to copy a link.
+constexpr Duration copying_time_per_byte = std::chrono::nanoseconds(10);
 /// Fewer would make the chain long, and each link costs a recovery its rounds.
 constexpr int least_width = 4;
 /// Beside what it needs, room for so many slices lets a chain go on although its size was only estimated.
@@ -33,27 +30,13 @@ constexpr std::uint64_t replayable_per_log_byte = 16;
 /// ... and so many bytes a process.
 constexpr std::uint64_t least_long_log_bytes = 1 << 20;
 
+/// More slices than are owed shorten the replay, and may take this part of the time. Whoever allows a longer
+/// recovery wants less written.
+double cheap_share(const CheckpointPolicy& policy) { return 0.02 / patience_of(policy); }
+
 /// A recovery may have replayed a brief checkpoint and stored it as a whole one.
 bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
   return checkpoint && !checkpoint->is_brief;
-}
-
-/// What the build and the steps since the last save leave of a recovery.
-Duration longest_replay_on(Machine machines, Duration build) {
-  const Duration left = std::max(
-      least_replay, FormChoice::longest_recovery - time_to_notice - build - FormChoice::longest_period);
-  // After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
-  return machines > 2 ? left * (machines - 1) / machines : left;
-}
-
-/// In steps, over all slices.
-double mean_age(const Chain& chain, const SliceSizes& sizes, Step step) {
-  double sum = 0;
-  for (std::size_t nth = 0; nth < chain.links.size(); ++nth) {
-    const Past stage = chain.stage(nth, step);
-    sum += sizes.width_of(stage.needed) * static_cast<double>(stage.step - stage.base_step);
-  }
-  return sum / slice_count;
 }
 
 Chain chain_after(const std::optional<SavedCheckpoint>& checkpoint) {
@@ -91,7 +74,7 @@ double sources_on_disk(const Context& context, std::span<const CopyLayout> layou
       for (const Rank rank : layout.copied_to(own)) copied_sources += context.placement.count_on(rank);
     }
   }
-  return own_sources + copied_sources / static_cast<double>(layouts.size());
+  return own_sources + copied_sources / std::max<double>(1, layouts.size());
 }
 
 /// A single disk has its slices twice.
@@ -132,9 +115,10 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       own_bytes_(takes_slices_ ? bytes_by_slice(host) : std::vector<std::uint64_t>()),
       sizes_(takes_slices_ ? sizes_of_slices(context, own_bytes_) : SliceSizes({})),
       least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
-      longest_replay_(longest_replay_on(context.communicator.machines().count(), build)),
+      longest_replay_(longest_replay_on(policy, context.communicator.machines().count(), build)),
       build_(build),
       whole_cost_(replayable_bytes_ * cost_per_byte),
+      last_copying_time_(replayable_bytes_ * copying_time_per_byte),
       timed_replay_time_(host.replay_time().value_or(Duration())),
       timed_step_(start.step),
       stored_(chain_after(start.checkpoint)),
@@ -216,35 +200,99 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   const bool has_own_anchor = !context_.origin || (log.anchor() > context_.origin_step() && !is_laying());
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
   count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
+  if (sending_) count_ = 0;
+  const bool must_wait = ends_run || is_laying();
   if (lays_last_link()) count_ = count_to_lay();
   intervals_to_lay_ = 0;
+  fresh_ = 0;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
   kept_wholes_ = count_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
-  kept_slices_ = slices_in(stored_, sizes_) + (count_ == slice_count ? 0 : width_);
+  kept_slices_ = slices_in(stored_, sizes_) + (count_ == slice_count ? 0 : width_) +
+                 std::exchange(dropped_slices_, 0) +
+                 (sending_ ? sizes_.width_of(sending_->links.back().slices) : 0);
   if (count_ == slice_count) {
     chain_ = {};
     stored_ = {{Link{context_.id_at(step)}}};
   } else if (takes_slices_) {
-    if (count_ > 0) stored_.extend(context_.id_at(step), count_);
+    if (count_ > 0) {
+      Chain& extended =
+          !must_wait && is_sent_apart(width_, votes.copying_time) ? sending_.emplace(stored_) : stored_;
+      extended.extend(context_.id_at(step), count_);
+    }
+    choose_fresh(step, votes, ends_run);
     chain_ = stored_;
   }
-  expected_replay_ = std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step), step));
+  unsaved_ = {};
+  expected_replay_ =
+      std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step, false), step));
   if (count_ > 0) restart_timing(step);
   if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
 }
 
+/// A single disk sends nothing, so a second level would only make it write more.
+bool FormChoice::may_keep_fresh() const {
+  const bool is_free = policy_.replayable == Replayable::automatic && given_count(0) == 0;
+  return takes_slices_ && context_.sites.count() > 1 && (is_free || policy_.fresh_at_once > 0);
+}
+
+Step FormChoice::fresh_age(Step step) const {
+  const Duration left = quick_replay(build_, unsaved_);
+  const std::chrono::duration<double> each = replay_of(1, step);
+  return each * max_step > left ? static_cast<Step>(left / each) : max_step;
+}
+
+void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
+  keeps_fresh_ = may_keep_fresh() && votes.has_room_for_fresh != 0;
+  if (!keeps_fresh_) stored_.fresh.clear();
+  if (!keeps_fresh_ || ends_run) return;
+  const double given = policy_.fresh_at_once;
+  fresh_ = choose_fresh_slices(stored_, sizes_, step,
+                               given > 0 ? FreshLimits{0, given, given}
+                                         : FreshLimits{1.0 * votes.fresh_age, 1.0 * least_width_,
+                                                       1.0 * std::max(most_owed_width, least_width_)});
+  if (fresh_ != 0) stored_.add_fresh({context_.id_at(step), fresh_});
+}
+
+/// With fresh links, only a lost disk has this replay, and it goes on while the new disk is filled.
+Duration FormChoice::allowed_replay() const {
+  if (!keeps_fresh_ || policy_.may_evict) return longest_replay_;
+  return std::clamp(2 * copying_time_.value(), longest_replay_, 4 * longest_replay_);
+}
+
 void FormChoice::on_link_stored(Duration time) {
-  if (chosen_slices() != 0 && width_ >= 1)
-    copying_time_.add(std::chrono::duration_cast<Duration>(time * (slice_count / width_)));
+  if (chosen_slices() != 0) note_copying(time, width_);
+}
+
+void FormChoice::note_copying(Duration time, double width) {
+  if (width < 1) return;
+  last_copying_time_ = std::chrono::duration_cast<Duration>(time * (slice_count / width));
+  copying_time_.add(last_copying_time_);
+}
+
+bool FormChoice::is_sent_apart(double width, Duration copying_time) const {
+  const Duration longest = policy_.longest_wait_for_slices;
+  return context_.sites.count() > 1 && (given_count(0) == 0 || longest == Duration()) &&
+         copying_time * width / slice_count >= longest;
+}
+
+void FormChoice::on_link_sent(Duration time) {
+  const Link link = sending_.value().links.back();
+  sending_.reset();
+  const double width = sizes_.width_of(link.slices);
+  const double before = slices_in(stored_, sizes_);
+  stored_.extend(link.id, std::popcount(link.slices));
+  dropped_slices_ = before + width - slices_in(stored_, sizes_);
+  note_copying(time, width);
 }
 
 /// Beside the replay, a new disk fetches its own slices and its copy of another's.
 Duration FormChoice::excessive_recovery_of_a_disk() const {
   const Duration fetching = 2 * copying_time_.value();
-  return fetching > longest_replay_on(1, build_) ? time_to_notice + build_ + fetching + longest_period
-                                                 : Duration();
+  return fetching > longest_replay_on(policy_, 1, build_)
+             ? time_to_notice + build_ + fetching + longest_period(policy_)
+             : Duration();
 }
 
 std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {
@@ -269,7 +317,19 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
   const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
-  if (given_count(0) > 0) return room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
+  // Fresh links have no copies. They take their room only while the chain has its own, with the widest links.
+  const double own_part = sources_on_disk(context_, {}) / std::max(1.0, sources_in_slices(context_));
+  double kept_fresh = 0;
+  for (const Link& link : stored_.fresh) kept_fresh += own_part * sizes_.width_of(link.slices);
+  const double widest = std::max({most_owed_width, least_width_, given_count(0), policy_.fresh_at_once});
+  const double for_chain = 2 * least_width_ + spare_margin;
+  const bool for_fresh = spare >= for_chain + own_part * widest &&
+                         spare + kept_fresh >= for_chain + own_part * (slice_count + 2 * widest);
+  if (given_count(0) > 0) {
+    Room room = room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
+    room.for_fresh_links = for_fresh;
+    return room;
+  }
   // A wide link can wait for one more save, which frees the link that only the older checkpoint needs.
   const double needed = std::max<double>(2 * least_width, std::ceil(sizes_.widest()));
   // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
@@ -277,7 +337,8 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
       spare < needed ? static_cast<std::uint64_t>((needed + spare_margin - spare) * slice_bytes) : 0;
   const double utmost = free < least_width * slice_bytes ? 0 : std::min(spare, free / slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.
-  const double width = spare < needed ? 0 : std::max<double>(least_width_, std::min(spare / 4, utmost));
+  const double width =
+      spare < needed ? 0 : std::max<double>(least_width_, std::min((spare + kept_fresh) / 4, utmost));
   // Unless they are owed, they leave all that it takes to go on without one disk. Of an even number, the
   // opposite one can then take no copies.
   const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
@@ -289,7 +350,7 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   return {in_slices(width), in_slices(std::min(width, unowed)),
           free >= (3 - kept_wholes_) * whole * slice_bytes &&
               beside_chain_and_whole >= 2 * least_width_ + spare_margin,
-          in_slices(utmost)};
+          in_slices(utmost), for_fresh};
 }
 
 /// Narrower links would break what the policy says, so it is all or nothing.
@@ -314,16 +375,20 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
     return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
   };
   const Duration cost = whole_cost_.value();
-  const Votes own{.log_bytes = log.bytes(),
-                  .replayable_bytes = replayable_bytes_,
-                  .owed_width = width_of(replay_of(step - log.anchor(), step) /
-                                         (2 * longest_replay_)),  // the oldest slice's
-                  .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
-                                     ? slice_count
-                                     : std::min(room.unowed_width, width_of(simulated_ * cheap_share / cost)),
-                  .fitting_width = room.width,
-                  .utmost_width = room.utmost_width,
-                  .storing_bases = is_storing_base ? 1U : 0U};
+  const Votes own{
+      .log_bytes = log.bytes(),
+      .replayable_bytes = replayable_bytes_,
+      .owed_width =
+          width_of(replay_of(step - log.anchor(), step) / (2 * allowed_replay())),  // the oldest slice's
+      .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
+                         ? slice_count
+                         : std::min(room.unowed_width, width_of(simulated_ * cheap_share(policy_) / cost)),
+      .fitting_width = room.width,
+      .utmost_width = room.utmost_width,
+      .storing_bases = is_storing_base ? 1U : 0U,
+      .fresh_age = fresh_age(step),
+      .has_room_for_fresh = room.for_fresh_links ? 1 : 0,
+      .copying_time = std::max(copying_time_.value(), last_copying_time_)};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {
                         const Votes& a = total.at(0);
@@ -334,7 +399,10 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                     std::min(a.cheap_width, b.cheap_width),
                                     std::min(a.fitting_width, b.fitting_width),
                                     std::min(a.utmost_width, b.utmost_width),
-                                    a.storing_bases + b.storing_bases};
+                                    a.storing_bases + b.storing_bases,
+                                    std::min(a.fresh_age, b.fresh_age),
+                                    std::min(a.has_room_for_fresh, b.has_room_for_fresh),
+                                    std::max(a.copying_time, b.copying_time)};
                       })[0];
 }
 
@@ -354,7 +422,9 @@ int FormChoice::count_for(const Votes& votes, bool ends_run) const {
   int width = votes.owed_width;
   if (policy_.when == CheckpointPolicy::When::automatic)
     width = std::min(width, std::max(most_owed_width, least_width_));
-  if (is_free && !ends_run) width = std::max(width, votes.cheap_width);
+  // What a link costs that is sent apart shows in no checkpoint's cost.
+  if (is_free && !ends_run && !is_sent_apart(std::max(width, votes.cheap_width), votes.copying_time))
+    width = std::max(width, votes.cheap_width);
   width = std::min(width, votes.fitting_width);
   if (width < least_width_) return 0;
   const int first = stored_.next_slice();

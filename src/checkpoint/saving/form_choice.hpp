@@ -20,11 +20,6 @@ class FormChoice {
  public:
   enum class Form { whole, brief, brief_and_base };
 
-  /// What a fault should cost at most.
-  static constexpr Duration longest_recovery = std::chrono::seconds(120);
-  /// For a bounded recovery, checkpoints are due at least so often.
-  static constexpr Duration longest_period = std::chrono::seconds(30);
-
   /// Collective. `build` is what a new process takes until it can replay.
   FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
              const StartingPoint& start, Duration build = {});
@@ -42,7 +37,10 @@ class FormChoice {
   const Chain& lay(Step step);
 
   /// What an interval took.
-  void on_simulated(Duration time) { simulated_ += time; }
+  void on_simulated(Duration time) {
+    simulated_ += time;
+    unsaved_ += time;
+  }
   /// Before each choose(), with Replayer::replay_time().
   void on_estimate(std::optional<Duration> replay_time) { replay_time_ = replay_time; }
   /// Collective, once the checkpoint before is saved.
@@ -50,11 +48,23 @@ class FormChoice {
   /// Of the checkpoint that was chosen last.
   const Chain& chain() const { return chain_; }
   /// Those of its new link, if it has one.
-  Slices chosen_slices() const { return count_ == 0 || chain_.empty() ? 0 : chain_.links.back().slices; }
+  Slices chosen_slices() const {
+    return count_ == 0 || chain_.empty() || sending_ ? 0 : chain_.links.back().slices;
+  }
+  /// While a link is sent apart from the checkpoints: the chain that ends with it.
+  const std::optional<Chain>& sending() const { return sending_; }
+  /// Before choose(), alike on all processes: that link is durable, and has taken so long ...
+  void on_link_sent(Duration time);
+  /// ... or the run ends without it.
+  void give_up_sending() { sending_.reset(); }
+  /// Those of its fresh link, if it has one.
+  Slices fresh_slices() const { return fresh_; }
   /// For a site's leader: the room that its disk lacked for any slices to be chosen.
   std::uint64_t lacking_bytes() const { return lacking_bytes_; }
   /// Of its chain.
   Duration expected_replay() const { return expected_replay_; }
+  /// What that may be.
+  Duration allowed_replay() const;
   /// The replayable state in it.
   std::uint64_t chosen_bytes() const {
     return static_cast<std::uint64_t>(static_cast<double>(replayable_bytes_) * width_ / slice_count);
@@ -67,7 +77,8 @@ class FormChoice {
   /// `cost` is the time that the simulation lost: to a base, or to chosen_bytes().
   void on_base(Duration cost) { whole_cost_.add(cost); }
   void on_saved(Duration cost) {
-    if (width_ >= 1) whole_cost_.add(std::chrono::duration_cast<Duration>(cost * (slice_count / width_)));
+    if (width_ >= 1 && !sending_)
+      whole_cost_.add(std::chrono::duration_cast<Duration>(cost * (slice_count / width_)));
   }
   /// After on_saved(), with what its new link took if it has one.
   void on_link_stored(Duration time);
@@ -84,6 +95,9 @@ class FormChoice {
     int fitting_width;
     int utmost_width;
     std::uint64_t storing_bases;
+    Step fresh_age;
+    int has_room_for_fresh;
+    Duration copying_time;  ///< For all slices.
   };
 
   /// What this process's disk has room for.
@@ -92,6 +106,7 @@ class FormChoice {
     int unowed_width = slice_count;  ///< For slices that are merely cheap.
     bool for_whole_checkpoints = true;
     int utmost_width = slice_count;  ///< A link has whole slices, so it may be wider than was meant.
+    bool for_fresh_links = true;
   };
 
   Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
@@ -103,6 +118,13 @@ class FormChoice {
   /// On this disk, with the copies.
   double bytes_of_a_slice() const;
   void restart_timing(Step step);
+  /// Whether a link of that width would not be waited for.
+  bool is_sent_apart(double width, Duration copying_time) const;
+  void note_copying(Duration time, double width);
+  bool may_keep_fresh() const;
+  /// The mean age of the slices, in steps, up to which a recovery with all disks is quick.
+  Step fresh_age(Step step) const;
+  void choose_fresh(Step step, const Votes& votes, bool ends_run);
   Room find_room(std::uint64_t brief_bytes);
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
@@ -121,12 +143,18 @@ class FormChoice {
   const Duration build_;
   UsualCost whole_cost_;
   UsualCost copying_time_{Duration()};  // for all slices
+  Duration last_copying_time_;          // likewise, and at first a guess
+  std::optional<Chain> sending_;
+  double dropped_slices_ = 0;  // from the chain, by the link that has just been sent
   std::optional<Duration> replay_time_;
   Duration timed_replay_time_;  // at timed_step_
   Duration expected_replay_{};
   Duration simulated_{};  // since timed_step_
-  Step timed_step_;       // the later of the anchor and the epoch's start
-  Chain stored_;          // what the next checkpoint would build on
+  Duration unsaved_{};    // simulated since the last checkpoint
+  Slices fresh_ = 0;
+  bool keeps_fresh_ = false;
+  Step timed_step_;  // the later of the anchor and the epoch's start
+  Chain stored_;     // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one

@@ -37,7 +37,8 @@ bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckp
 void add_other_bases(Removal& removal, const SavedCheckpoint& newest, const Reserve& reserve) {
   removal.add_earlier(
       [&](const CheckpointId& id) {
-        return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
+        return id != newest.base && !newest.chain.has_fresh(id) &&
+               !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
       },
       StateKind::base);
 }
@@ -112,7 +113,11 @@ void Retention::keep(const SavedCheckpoint& newest) {
     removal.add_own(id, StateKind::checkpoint, has_anchors_);
     return true;
   });
-  if (newest.chain.contains(newest.id, StateKind::slices)) own_links_.push_back(newest.id);
+  for (const Link& link : newest.chain.links) {
+    if (link.kind() == StateKind::slices && link.id.epoch == context_.epoch &&
+        std::ranges::count(own_links_, link.id) == 0)
+      own_links_.push_back(link.id);
+  }
   std::erase_if(own_links_, [&](const CheckpointId& id) {
     if (is_kept(id, StateKind::slices, newest, older, reserve_)) return false;
     removal.add_own(id, StateKind::slices, true);
@@ -120,6 +125,10 @@ void Retention::keep(const SavedCheckpoint& newest) {
   });
   if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {
     removal.add_own(*older->base, StateKind::base);
+  }
+  for (const Link& link : older ? older->chain.fresh : std::vector<Link>()) {
+    if (link.id.epoch == context_.epoch && !newest.chain.has_fresh(link.id))
+      removal.add_own(link.id, StateKind::base);
   }
   add_leftovers(removal, context_, newest, older, reserve_);
   removal.carry_out(checkpoint_channel);

@@ -56,7 +56,7 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
 void remove_before(const Context& context, const SavedCheckpoint& newest,
                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
-/// Keeps the two newest checkpoints, what they build on, and one base.
+/// Keeps the two newest checkpoints, what they build on, and the newer one's base or fresh links.
 class Retention {
  public:
   Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve);

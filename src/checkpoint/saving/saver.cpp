@@ -223,7 +223,34 @@ void Saver::collect_backlog() {
 }
 
 void Saver::commit_jobs() {
-  while (await(committer, [&] { return !commits_.empty(); })) commit(pop(commits_));
+  while (await(committer, [&] { return !commits_.empty(); })) {
+    commit(pop(commits_));
+    if (sending_ && !sending_->is_complete()) send_link();
+  }
+}
+
+/// All get the same commits. So if one has come anywhere, all can wait for it.
+void Saver::send_link() {
+  sending_.value().send_until([this] {
+    const std::lock_guard lock(mutex_);
+    return !commits_.empty();
+  });
+  window_ = sending_->window();
+  if (!sending_->is_complete()) return;
+  link_time_ = sending_->time();
+  sent_step_ = sending_->id().step;
+}
+
+/// Once the `chain` has the link, or no chain will.
+void Saver::end_sending(const Chain& chain, bool ends_run) {
+  const CheckpointId id = sending_.value().id();
+  const bool is_taken = chain.contains(id, StateKind::slices);
+  if (is_taken || ends_run) sending_.reset();
+  if (is_taken || !ends_run) return;
+  context_.communicator.barrier(checkpoint_channel);
+  Removal removal(context_);
+  removal.add_own(id, StateKind::slices);
+  removal.carry_out(checkpoint_channel);
 }
 
 void Saver::commit(Commit commit) {
@@ -231,6 +258,7 @@ void Saver::commit(Commit commit) {
   if (job.link && !job.part) return lay_link(job);
   const bool is_brief = job.part && job.part->anchor();
   const Chain chain = job.part ? job.part->chain() : Chain();
+  if (sending_) end_sending(chain, job.ends_run);
   std::optional<CheckpointId> anchor;
   std::optional<CheckpointId> stored;
   std::vector<Holders> holders = retention_.newest().value_or(SavedCheckpoint()).holders;
@@ -240,14 +268,17 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
-    const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : ChunkWindow::with_slices;
+    const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : window_;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
-    if (job.link) {
+    if (job.sends_link_apart) {
+      sending_.emplace(context_, std::move(job.link), job.chain, window_);
+    } else if (job.link) {
       Scheduler& scheduler = context_.communicator.scheduler();
       const TimePoint began = scheduler.now();
       store_link(context_, *job.link, job.step, job.chain, copying.window);
       link_time_ = scheduler.now() - began;
     }
+    if (job.fresh) store_base(context_, *job.fresh, job.step);
     holders = context_.ring.layout_for(chain).holders(context_.sites);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =

@@ -14,6 +14,7 @@
 
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/record/sample_packer.hpp"
+#include "checkpoint/saving/link_sending.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
 namespace spikemux::checkpoint {
@@ -25,11 +26,13 @@ struct SaveJob {
   PackedEntries samples = {};             ///< Likewise.
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
   std::unique_ptr<PartWriter> link =
-      {};              ///< Likewise, for a new one. A branch may lay it without a checkpoint.
-  Chain chain = {};    ///< That which ends with the `link`.
-  Totals totals = {};  ///< Since the epoch began.
-  Digest history = 0;  ///< On rank 0, with a `part`: Simulation::history().
-  std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
+      {};  ///< Likewise, for a new one. A branch may lay it without a checkpoint.
+  std::unique_ptr<PartWriter> fresh = {};  ///< Likewise, for a fresh link of the `part`'s chain.
+  Chain chain = {};                        ///< That which ends with the `link`.
+  Totals totals = {};                      ///< Since the epoch began.
+  Digest history = 0;                      ///< On rank 0, with a `part`: Simulation::history().
+  std::optional<CheckpointId> base = {};   ///< The newest that all processes have stored.
+  bool sends_link_apart = false;           ///< The `part` does not build on the `link`.
   bool ends_run = false;
   bool finishes = false;       ///< That end is no stop, so the first site must get all of the record.
   bool is_kept = false;        ///< Its checkpoint stays for good.
@@ -57,6 +60,8 @@ class Saver {
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
+  /// Whether the link of that step, which was sent apart, is durable on all disks.
+  bool has_sent(Step link) const { return sent_step_ == link; }
   /// What it took to store and copy the latest link.
   Duration link_time() const { return link_time_; }
   /// After finish(): the size of this process's file of the last checkpoint.
@@ -111,6 +116,8 @@ class Saver {
   void scrub_record() { record_.scrub(); }
   void commit_jobs();
   void commit(Commit commit);
+  void send_link();
+  void end_sending(const Chain& chain, bool ends_run);
   void lay_link(const SaveJob& job);
   void settle(Step step);
   bool is_ending();
@@ -122,13 +129,16 @@ class Saver {
   Keeper& record_;
   std::atomic<Step> saved_step_;
   std::atomic<Duration> link_time_{};
+  std::atomic<Step> sent_step_ = 0;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
-  Step submitted_step_;           // the simulation's
-  Counts packed_counts_;          // the packer's; without this epoch's totals
-  Step packed_step_;              // the packer's
-  std::uint64_t part_bytes_ = 0;  // the committer's
-  Retention retention_;           // the committer's
+  Step submitted_step_;                            // the simulation's
+  Counts packed_counts_;                           // the packer's; without this epoch's totals
+  Step packed_step_;                               // the packer's
+  std::optional<LinkSending> sending_;             // the committer's
+  ChunkWindow window_ = ChunkWindow::with_slices;  // the committer's
+  std::uint64_t part_bytes_ = 0;                   // the committer's
+  Retention retention_;                            // the committer's
 
   std::mutex mutex_;  // for the fields below
   std::deque<SaveJob> jobs_;

@@ -14,6 +14,7 @@
 #include "launch/rank/rank_workers.hpp"
 #include "launch/rank/report.hpp"
 #include "launch/rank/steered_engine.hpp"
+#include "launch/rank/storage_report.hpp"
 #include "launch/system/files.hpp"
 #include "launch/witness/open_witness.hpp"
 #include "spikemux/trace.hpp"
@@ -143,6 +144,7 @@ class RankRun {
     if (!job_.manifest.earlier_results.empty()) report["earlier_results"] = job_.manifest.earlier_results;
     report["transport"] = context_.transport.name();
     add_learning(report, communicator_, *engine_, *result_);
+    add_storage(report, communicator_, monitor_.disk_watch());
     if (job_.settings.traced_intervals > 0) write_trace();
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
@@ -200,8 +202,8 @@ class RankRun {
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
   Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
-  std::unique_ptr<Disk> disk_ =
-      monitor_.disk_watch().watch(make_guarded_disk(job_.folder, job_.check_folder, job_.on_failed_creation));
+  std::unique_ptr<Disk> disk_ = monitor_.disk_watch().watch(make_guarded_disk(
+      job_.folder, job_.check_folder, job_.on_failed_creation, &monitor_.disk_watch().metadata_calls));
   std::optional<RankWorkers> workers_;
   std::optional<BalancedEngine> plain_;
   std::optional<SteeredEngine> steered_;

@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 21> specs{{
+constexpr std::array<OptionSpec, 22> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -27,6 +27,7 @@ constexpr std::array<OptionSpec, 21> specs{{
      "Model time between checkpoints that are kept for good, to branch from"},
     {"weights-every", "MS|auto|checkpoint|Ncheckpoints", "auto",
      "How often each learned weight is saved; it is replayed from there"},
+    {"recover-within", "SECONDS", "120", "What a fault should cost at most; a longer time spares saving"},
     {"disk-budget", "SIZE|none", "none",
      "The most that the run's folder may hold on each disk, such as 500GB"},
     {"stop-above", "HZ|never", "never", "Save and stop if a population fires faster for half a second"},
@@ -206,6 +207,8 @@ Settings settings_from(const Options& options) {
     settings.weights_every_ms =
         every.number("auto, checkpoint, 1checkpoints to 64checkpoints, or a positive time in ms", 1e-9);
   }
+  value("recover-within").number("a time of 60 s or more", 60);
+  settings.recover_within = value("recover-within").seconds();
   if (!value("disk-budget").is("none")) settings.disk_budget = value("disk-budget").bytes();
   if (!value("racks").is("none")) settings.racks = value("racks").names("none, or names with commas between");
   if (const Value above = value("stop-above"); !above.is("never"))
@@ -309,7 +312,9 @@ CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
           settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0,
           0,
           settings.checkpoints_per_cycle,
-          settings.keep_every_ms > 0 ? steps(settings.keep_every_ms) : 0};
+          settings.keep_every_ms > 0 ? steps(settings.keep_every_ms) : 0,
+          settings.recover_within,
+          settings.evict_after.has_value()};
 }
 
 }  // namespace spikemux::launch

@@ -38,6 +38,7 @@ struct Settings {
   CheckpointPolicy::Replayable weights = CheckpointPolicy::Replayable::automatic;
   double weights_every_ms = 0;  ///< 0 if the run chooses.
   int checkpoints_per_cycle = 0;
+  Duration recover_within = CheckpointPolicy().longest_recovery;
   std::optional<std::uint64_t> disk_budget;
   std::vector<std::string> racks;
   std::optional<double> stop_above_hz;

@@ -16,14 +16,23 @@ class WatchedFile final : public File {
     return watch_.during(verb, path_, [&] { return (*file_.*method)(arguments...); });
   }
 
-  std::uint64_t size() override { return call("examine", &File::size); }
+  std::uint64_t size() override {
+    ++watch_.metadata_calls;
+    return call("examine", &File::size);
+  }
   std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
     return call("read", &File::read, offset, into);
   }
-  void write(std::uint64_t offset, ByteView bytes) override { call("write", &File::write, offset, bytes); }
+  void write(std::uint64_t offset, ByteView bytes) override {
+    watch_.written_bytes += bytes.size();
+    call("write", &File::write, offset, bytes);
+  }
   void begin_sync() override { call("sync", &File::begin_sync); }
   void drop_from_cache() override { file_->drop_from_cache(); }
-  void sync() override { call("sync", &File::sync); }
+  void sync() override {
+    ++watch_.metadata_calls;
+    call("sync", &File::sync);
+  }
 
   DiskWatch& watch_;
   Path path_;
@@ -37,6 +46,7 @@ class WatchedDisk final : public Disk {
  private:
   template <class Method, class... Paths>
   auto call(const char* verb, Method method, const Path& path, const Paths&... more) {
+    ++watch_.metadata_calls;
     return watch_.during(verb, path, [&] { return (*disk_.*method)(path, more...); });
   }
 

@@ -1,6 +1,8 @@
 // Tells one thread for how long another has been waiting for a call to the disk.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <list>
 #include <mutex>
 #include <string>
@@ -34,6 +36,10 @@ class DiskWatch {
   }
 
   Wait longest_wait() const;
+
+  /// What the watched disks were asked for, in all.
+  std::atomic<std::uint64_t> written_bytes = 0;
+  std::atomic<std::uint64_t> metadata_calls = 0;
 
  private:
   class Entry {

@@ -15,10 +15,11 @@ bool is_draft_of_part(const Path& file) { return file.native().ends_with(".state
 class GuardedDisk final : public Disk {
  public:
   GuardedDisk(Path folder, std::function<void()> check_folder,
-              std::function<void(const DiskError&)> on_failed_creation)
+              std::function<void(const DiskError&)> on_failed_creation, std::atomic<std::uint64_t>* look_ups)
       : folder_(std::move(folder)),
         check_folder_(std::move(check_folder)),
-        on_failed_creation_(std::move(on_failed_creation)) {}
+        on_failed_creation_(std::move(on_failed_creation)),
+        look_ups_(look_ups) {}
 
   // A mark counts by its name, and this process may be paused for long between the check and the call.
   std::unique_ptr<File> create(const Path& file) override try {
@@ -69,7 +70,15 @@ class GuardedDisk final : public Disk {
   void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
 
  private:
+  /// Of the lock, the folder and the tenure.
+  static constexpr int look_ups_of_a_check = 3;
+
+  void count(std::uint64_t calls) const {
+    if (look_ups_ != nullptr) *look_ups_ += calls;
+  }
+
   void check(const Path& path) const {
+    count(look_ups_of_a_check + std::ranges::distance(path.lexically_relative(folder_)) - 1);
     check_folder_();
     require_no_link(folder_, path.parent_path());
   }
@@ -80,7 +89,9 @@ class GuardedDisk final : public Disk {
     if (now - parts_checked_.load() > std::chrono::milliseconds(100)) {
       check_folder_();
       parts_checked_ = now;
+      count(look_ups_of_a_check);
     }
+    count(1);
     if (!is_plainly_inside(opened_folder_, part.parent_path().lexically_relative(folder_)))
       require_no_link(folder_, part.parent_path());
   }
@@ -104,6 +115,7 @@ class GuardedDisk final : public Disk {
   Path folder_;
   std::function<void()> check_folder_;
   std::function<void(const DiskError&)> on_failed_creation_;
+  std::atomic<std::uint64_t>* look_ups_;
   Descriptor opened_folder_ = hold_open(folder_);
   std::atomic<std::chrono::steady_clock::time_point> parts_checked_{};
   std::unique_ptr<Disk> disk_ = make_system_disk();
@@ -112,9 +124,10 @@ class GuardedDisk final : public Disk {
 }  // namespace
 
 std::unique_ptr<Disk> make_guarded_disk(Path folder, std::function<void()> check_folder,
-                                        std::function<void(const DiskError&)> on_failed_creation) {
+                                        std::function<void(const DiskError&)> on_failed_creation,
+                                        std::atomic<std::uint64_t>* look_ups) {
   return std::make_unique<GuardedDisk>(std::move(folder), std::move(check_folder),
-                                       std::move(on_failed_creation));
+                                       std::move(on_failed_creation), look_ups);
 }
 
 }  // namespace spikemux::launch

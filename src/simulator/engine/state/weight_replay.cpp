@@ -67,7 +67,7 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     ByteWriter(traces[worker]).raw(stored.traces);
   };
   write_learned_weights(network, workers, load, past.stored, &list_room);
-  if (past.base_step == past.step) return;
+  if (past.base_step == past.step && past.needed == all_slices) return;  // Else a later stage needs them.
   share_modulations(model, network.placement(), communicator, sources.modulations());
   Bytes own;
   for (const Bytes& part : traces) ByteWriter(own).raw(part);

@@ -1,0 +1,52 @@
+# What a run asks of a shared folder
+
+## The problem
+
+With 256 learning ranks, a save of 0.8.2 made 48,000 metadata calls, of which four in five were look-ups before a change of a name. The ranks entered the folder one at a time, with 32,000 calls in a row.
+After a recovery, rank 0 removed everybody's old links. At 2,560 ranks, a centre would have seen 53,000 calls a second, and five minutes for each start.
+
+## A save
+
+A rank still writes three files: its part, its link and the link's copy. Each is created, synced, renamed and later removed, so 12 calls are the floor, or 3,072 for 256 ranks.
+
+| Change | Calls that it spares a rank, by reading the code |
+| --- | ---: |
+| A part's draft is created and renamed without a check of the folder | About 70 |
+| Only this epoch's files that exist are removed, with one check for all, and one `openat2` each in place of a look-up of every component | About 80 |
+| The site's leader makes, syncs and removes the folders, between barriers | About 13 |
+| The link's copy is made and verified through the open files | 6 |
+| A rename needs no look-up before it, since the open file tells afterwards whether NFS has repeated it | 3 |
+
+**Why that is safe.** A check never kept a sleeper from acting, since it can fall asleep right after it. Safety rests on the names.
+A draft lies in a folder that bears its own epoch, and that the leader has just made after a check. No other run has that folder, and no other process writes that name, so the draft replaces nothing.
+A removal concerns only a state that the leader has outdated after a later mark. Marks, segments, folders and the files that a recovery mends are checked each time, as before.
+
+| Other way | Why not |
+| --- | --- |
+| One file for many ranks | Fewer calls still, but locks on stripes, and one damaged file takes all. The 5,000 were met without a new format. |
+| Final names in a folder that the leader renames | It spares three calls, but a sleeper's late file could then appear in a named checkpoint. |
+| A call in `Disk` that brackets a save | Each of four wrappers would have to pass it on. The names say the same. |
+
+A folder's sync by the leader now stands for all machines' renames in it. The parent's name has always rested on that. No network file system was tried.
+
+## A start
+
+The first member to enter holds the lock alone, and then holds a byte that says so. Whoever sees that byte takes the lock shared, and enters beside the others. Storing the options works alike.
+A member that would have to change a common file still takes its turn. A follower never counts as alone, so no two do what only a lone member may.
+
+Each launcher also searched the whole folder for corruption, with six look-ups for each other machine. Only a folder of one machine can be set aside, so that question now comes first.
+
+## Results
+
+RESULTS
+
+## The bytes and calls of an hour
+
+`--recover-within` scales all periods: the shortest between saves, the most that is unsaved, and the cycle of the slices. The report counts the calls of the ranks' disks and of their checks.
+`plan` takes the shortest period and a replay of 0.75 times the simulation, so it errs on the high side. It leaves out the slices that a run adds because they are cheap.
+
+## What is left
+
+- The first to enter lists every state's folder for links, and the leader lists each again for the survey. That is about 25 calls in a row for each link, whatever the number of ranks.
+- Every member lists `status/`, so the names that are listed grow with the square. The requests do so only beyond a thousand or so names.
+- A lost node under `job.sh` with a large record was not timed.
