@@ -20,4 +20,6 @@ install(FILES ${CMAKE_CURRENT_LIST_DIR}/spikemux-config.cmake ${PROJECT_BINARY_D
 
 if(TARGET spikemux)
   install(TARGETS spikemux COMPONENT program)
+  configure_file(${PROJECT_SOURCE_DIR}/src/cli/spikemux-job ${PROJECT_BINARY_DIR}/bin/spikemux-job COPYONLY)
+  install(PROGRAMS ${PROJECT_SOURCE_DIR}/src/cli/spikemux-job TYPE BIN COMPONENT program)
 endif()

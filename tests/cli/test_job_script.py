@@ -567,7 +567,7 @@ def test_other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount(lab, 
     (file := lab.path / "other-node" / seen).parent.mkdir(parents=True)
     file.touch()
     fail_steps(lab, facts(*(f"{rank} ended refused" for rank in range(7))))
-    variables = os.environ | SLURM | {"PATH": f"{lab.path}:{os.environ['PATH']}"}
+    variables = os.environ | SLURM | {"PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"}
     words = ["bash", ROOT / "examples/slurm/job.sh", "start", "run"]
     subprocess.run(words, cwd=lab.path, env=variables, timeout=PATIENCE_S, check=False)
     assert f" spikemux {command} start " in (lab.path / "steps").read_text()

@@ -239,7 +239,7 @@ def test_the_job_script_asks_for_whole_cores_and_runs_or_branches(lab: Lab) -> N
         (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
         (lab.path / name).chmod(0o755)
     job = {
-        "PATH": f"{lab.path}:{os.environ['PATH']}",
+        "PATH": f"{lab.path}:{ROOT / 'src/cli'}:{os.environ['PATH']}",
         "SLURM_CPUS_PER_TASK": "48",
         "SLURM_TASKS_PER_NODE": "1",
     }
