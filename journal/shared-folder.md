@@ -38,7 +38,16 @@ Each launcher also searched the whole folder for corruption, with six look-ups f
 
 ## Results
 
-RESULTS
+`bench/checkpoint/shared_folder.py` ran once for each row, with 16 links, on 16 cores of a machine with a load above 100. So trust the counts, and the differences that the delay makes.
+The two programs gave the same digests on 32 ranks. On 256, 0.8.2 had not finished when its 200 s were over; its 48,116 calls for a save are from `strace`, with 64 links.
+
+| | Ranks | Calls: a save | A start | A resume | Seconds: a start | With 1 ms a call | A resume | With 1 ms a call |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 0.8.2 | 32 | 7,870 | 12,882 | 20,434 | 1.03 | 16.4 | 2.56 | 14.4 |
+| Now | 32 | 766 | 8,775 | 16,653 | 0.75 | 1.15 | 0.97 | 2.77 |
+| Now | 256 | 4,798 | 63,213 | 125,712 | 2.89 | 2.84 | 5.47 | 6.35 |
+
+The resume of 256 ranks misses the 3 s there, but 5.5 s of it pass without any delay.
 
 ## The bytes and calls of an hour
 

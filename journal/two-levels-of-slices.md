@@ -37,7 +37,7 @@ Until then the run keeps two logs of spikes, and begins no other link. A run tha
 ## Results
 
 `bench/checkpoint/killed_rank.py` ran ten areas at a scale of 0.04 on three launchers of one thread, with 0.92 GB of weights each and links of 12.5 MB/s. That is the target's load and network for one core.
-Both ran at the same time, once, on a machine with a load of 60 to 180 on 32 cores. The links were not yet sent apart.
+Both ran at the same time, once, on a machine with a load of 60 to 180 on 32 cores. The links were not yet sent apart. The new run had an undisturbed one's digests.
 
 | | 0.8.2 | Two levels |
 | --- | --- | --- |
@@ -46,7 +46,7 @@ Both ran at the same time, once, on a machine with a load of 60 to 180 on 32 cor
 | Most on a disk, in times the weights | 3.1 | 3.8 |
 | Saving, by the run's estimate | 24% | 19% |
 
-**The 5% were not shown.** The load was the larger part of those estimates' noise, and spikes queue behind the copies of all three machines in one interface. Nothing was timed on real machines, nor with one slow path among fast ones.
+**The 5% were not shown.** The load makes those estimates noisy, and spikes queue behind the copies of all three machines in one interface. Nothing was timed on real machines, nor with one slow path among fast ones.
 
 ## What is left
 
