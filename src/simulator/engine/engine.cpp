@@ -251,11 +251,21 @@ class Engine::Impl final : public Replayer {
   }
 
   bool take_portion(std::vector<Sample>& into) {
-    move_to_samples(weight_events_, into);
-    if (!neurons_.samples().has_more()) return false;
+    SampleStore& store = neurons_.samples();
+    if (!store.has_more() && weight_events_.empty() && event_samples_.empty()) return false;
     const Stopwatch stopwatch(advance_time_), sampling(sample_time_);
-    neurons_.samples().take(into);
-    return neurons_.samples().has_more();
+    if (!weight_events_.empty()) {
+      move_to_samples(weight_events_, event_samples_);
+      std::ranges::reverse(event_samples_);
+    }
+    const std::size_t before = into.size();
+    store.take(into);
+    // No event may overtake the store's next portion.
+    const Sample last = into.size() > before ? into.back() : Sample();
+    for (; !event_samples_.empty() && (!store.has_more() || event_samples_.back() < last);
+         event_samples_.pop_back())
+      into.push_back(event_samples_.back());
+    return store.has_more();
   }
 
   void close() {
@@ -374,6 +384,7 @@ class Engine::Impl final : public Replayer {
     input_.restart_at(step);
     normalizing_.forget();
     weight_events_.clear();
+    event_samples_.clear();
     network_.follow_schedules(step + 1);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
@@ -523,6 +534,7 @@ class Engine::Impl final : public Replayer {
   bool records_all_ = records_all();
   bool records_weights_ = has_weight_recorder(model_.recorders);
   std::vector<WeightEvent> weight_events_;  // until they are taken
+  std::vector<Sample> event_samples_;       // those of later portions, descending
   Network network_;
   PortInputs input_;
   Neurons neurons_;
