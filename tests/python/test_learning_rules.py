@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import spikemux
+from spikemux import nest
 
 RULES = {
     "vogels_sprekeler_synapse": "eta = 0.1, Wmax = 100.0, tau = 3.0",
@@ -221,6 +222,31 @@ def test_a_weight_recorder_has_each_passage_with_its_weight(tmp_path):
     counts = np.bincount(run.spikes().ids, minlength=61)[listed["source"]]
     assert len(events) == counts.sum() > 20
     assert set(listed["weight"][counts > 0]) <= set(events["weight"])
+
+
+def test_a_weight_recorder_works_beside_thousands_of_samples_in_an_interval(tmp_path):
+    model = spikemux.Model(duration_ms=20)
+    model.add_population("cells", 500, "iaf_psc_exp", params={"I_e": spikemux.uniform(600, 900)})
+    model.add_synapse_type("learning", "stdp_synapse")
+    model.add_projection("cells", "cells", "one_to_one", synapse_type="learning", delay=3.0)
+    model.add_recorder("V", "multimeter", "cells", record_from=["V_m"], interval=0.1)
+    model.document["recorder"] += [{"name": "seen", "model": "weight_recorder", "synapse_type": "learning"}]
+    run = spikemux.run(model, tmp_path / "run", processes=1, progress=False)
+    assert len(run.traces("seen")) == len(run.spikes()) > 500
+    assert spikemux.compare(run, spikemux.reference(model, tmp_path / "reference"))
+
+
+def test_a_script_sees_a_transmitter_and_a_weight_recorder_as_in_nest():
+    nest.ResetKernel()
+    cells = nest.Create("iaf_psc_exp", 3, {"I_e": 600.0})
+    nodes = {model: nest.Create(model) for model in ("volume_transmitter", "weight_recorder")}
+    nest.CopyModel("stdp_dopamine_synapse", "rewarded", nodes)
+    nest.Connect(cells, nodes["volume_transmitter"])
+    nest.Simulate(100.0)
+    assert nest.local_spike_counter == 24  # As in NEST 3.11.
+    assert nest.GetNodes({"element_type": "neuron"}) == cells
+    assert nest.GetDefaults("rewarded", list(nodes)) == list(nodes.values())
+    nest.ResetKernel()
 
 
 def test_stored_runs_stay_valid(whole):

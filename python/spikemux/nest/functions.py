@@ -236,6 +236,8 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     else:
         values |= {"synapse_model": model, "has_delay": True, "element_type": "synapse"}
         values["requires_symmetric"] = False
+        nodes = {"weight_recorder": found.weight_recorder, "volume_transmitter": found.transmitter}
+        values |= {key: NodeCollection([node]) for key, node in nodes.items() if node is not None}
         values |= {alias: values[key] for alias, key in found.aliases.items()}
         if names is None or "num_connections" in names:
             links = [link for link in kernel.connector.links if link.synapse is found]

@@ -39,6 +39,8 @@ def facts_of(model: NestModel) -> Table:
         **(EMPTY_HISTORY if model.rules.role == "neuron" else {}),
         **(dict.fromkeys(WAVE_STATE, 0.0) if model.original in WAVE_MODELS else {}),
     }
+    if model.original == "volume_transmitter":
+        facts["element_type"] = "other"
     if model.rules.role == "generator" and not sends_spikes(model.original):
         return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
     if model.rules.definition:  # NESTML gives a lone port a 1 here too, though it takes only 0.

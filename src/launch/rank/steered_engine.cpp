@@ -297,7 +297,7 @@ Ballot SteeredEngine::advance_piece(Interval steps, Ballot ballot, std::vector<S
   step_ = passed_ = steps.last;
   if (steps.last > events_after_) {
     outbound_.add(std::span(record).subspan(spikes), std::span(samples_).subspan(samples));
-    outbound_.add_fired(engine().fired(), engine().own_placement(), first_.step_ms);
+    outbound_.add_fired(engine().fired(), engine().own_placement(), first_);
   }
   if ((tally.any & vote_to_send) != 0) send_events();
   return tally;
@@ -316,7 +316,7 @@ void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
                        [&](const Sample& each) { return windows.is_within_own(each); });
   if (steps.last > events_after_) {
     outbound_.add(std::span(record).subspan(spikes), samples);
-    outbound_.add_fired(std::span(held_).subspan(held), engine().own_placement(), first_.step_ms);
+    outbound_.add_fired(std::span(held_).subspan(held), engine().own_placement(), first_);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "simulator/changes/weight_edit.hpp"
+#include "simulator/neurons/parrot_neuron.hpp"
 
 namespace spikemux::launch {
 
@@ -59,9 +60,13 @@ void Outbound::add(std::span<const Spike> recorded, std::span<const Sample> samp
   samples_.insert(samples_.end(), samples.begin(), samples.end());
 }
 
-void Outbound::add_fired(std::span<const Spike> fired, const Placement& placement, double step_ms) {
+void Outbound::add_fired(std::span<const Spike> fired, const Placement& placement, const sim::Model& model) {
   fired_ += fired.size();
-  summaries_.add(fired, placement, step_ms);
+  for (const sim::Population& each : model.populations) {  // What a transmitter receives is no spike in NEST.
+    if (!each.model->counts_spikes || each.model->name != sim::VolumeTransmitter::name) continue;
+    fired_ -= std::ranges::count_if(fired, [&](Spike spike) { return each.neurons.contains(spike.source); });
+  }
+  summaries_.add(fired, placement, model.step_ms);
 }
 
 void Outbound::clear() {

@@ -19,7 +19,7 @@ class Outbound {
 
   void add(std::span<const Spike> recorded, std::span<const Sample> samples);
   /// Recorded or not.
-  void add_fired(std::span<const Spike> fired, const Placement& placement, double step_ms);
+  void add_fired(std::span<const Spike> fired, const Placement& placement, const sim::Model& model);
   bool has_enough() const { return spikes_.size() + samples_.size() > 1 << 16; }
   void clear();
 
