@@ -47,6 +47,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [synapse-records](synapse-records.md) | A synapse's target and delay take only the bits that they need, and a source's state is kept once for a row. | |
 | [the-build](the-build.md) | The build appends synapses to bins of sources, and then sorts one bin at a time. | |
 | [drawn-synapses](drawn-synapses.md) | Static synapses can be drawn again at each spike, so that they need no rows. | |
+| [the-users-shape](the-users-shape.md) | Placing related areas together, and sums by step, did not make a rank of 256 × 48 faster. | |
 | [engine-details](engine-details.md) | This lists the finer rules of the engine in 0.7.0, none of which changes a result. | |
 
 ## Applications that embed the library
@@ -216,6 +217,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [the-tail](the-tail.md) | This finds what makes the slowest intervals slow. Of its remedies, hubs remain for machines of one core. | In part: [balancing](balancing.md) |
 | [balancing](balancing.md) | Machines time themselves before the build, and move their shares later if that repays its cost. | |
 | [binding](binding.md) | The rule for binding workers counts physical cores, and each worker touches its own memory first. | |
+| [taken-cores](taken-cores.md) | A rank builds for fewer workers while other programs keep some of its cores busy. | |
 
 ## Measuring
 

@@ -78,3 +78,22 @@ last one inside the exchange. That time now goes to `wait_for_workers`.
 Without a given rate, the warm-up lets each population's made-up spikes follow the rank's own neurons until they settle. So it finds
 the ratios between the populations under `--rate` too, and the rates of those that the run of `--rates-from` did not record. Within a
 population, rates are lognormal.
+
+## Unequal areas
+
+At 4 × 8, a rehearsal of many unequal areas gave about 0.6 of the real time. Its counts showed why: the rank had 0.7 to 0.8 of the real deliveries, and once five times as many. With blocks, a rank has a large part of some areas. That part heard its own real spikes, and steady
+made-up ones from the rest, so it fell silent or raced: 1.3 Hz for 7, and 39 for 11. No one share of inhibition suits all areas. Also, the ranks of a machine played without waiting for each other.
+
+Now a rank with blocks sends and hears made-up spikes for its own neurons too. That alone brought the deliveries of two models within 1% of the real ones. And the ranks meet after each interval, which alone added 16% to the time of the suite's `areas` (one run).
+
+The table has the rehearsal's time over a real run's, with `--machines 1 --rates-from`, for 600 ms on 32 virtual cores of an EPYC. The programs took three turns, each with a new seed.
+
+| Model | 0.8.2 | Now |
+| --- | --- | --- |
+| 40 areas with drawn sizes, drives and in-degrees | 0.74, 0.71, 0.67 | 0.92, 0.92, 0.98 |
+| `multi_area.py` | 0.53, 0.61, 0.56 | 0.93, 0.95, 0.88 |
+| The suite's `many_areas` | 0.55, 0.59, 0.60 | 0.71, 0.75, 0.74 |
+
+**The last still misses the aim of 20%.** Its six busy areas fire in bursts: the variance of their spikes in an interval is 40 times the mean. Its computing is forecast well, and its waiting is not. `rate-courses.patch` in [bench/lost_designs](../bench/lost_designs/README.md) repeats each population's measured course of rates.
+That gave 0.70, 1.67 and 0.45 on a machine whose host was taking much time, which decides nothing. It is the thing to try again.
+With that patch, 24 unequal learning areas gave 1.35, 1.31 and 1.03 there. Without it they were not timed.
