@@ -36,6 +36,7 @@ Real-time factors on 16 of 32 virtual cores of an EPYC, for 900 ms. The two prog
 The aim was a cost of 15% at most. Of the 18 runs with a loop, three missed it: 17% once for `microcircuit`, and 22 and 34% for `areas` in the first turn, when the host took most time from the machine.
 
 A loop that began 2 s after the start cost `microcircuit` 6% over 40 s of model time, but 73% over 10 s, where the waiting and the move take most of the run (one run each). On 2 × 8, a run of 8 s ended before either rank had moved, and lost 55%.
+A throwaway build forced a move of one of two learning ranks, and one in a script's run. Both kept their results. No real run has yet been seen to come back to a core; only the judge's tests do.
 
 ## Wrong guesses
 
@@ -45,5 +46,5 @@ A loop that began 2 s after the start cost `microcircuit` 6% over 40 s of model 
 ## What is left
 
 - **Time that a virtual machine's host takes** is no queueing, so nothing leaves such a core. On [real machines](where-the-time-goes.md) only each machine's whole stolen time was measured. If it falls on single cores, `/proc/stat` could name those to the same judge.
-- A move rebuilds all of the rank's synapses, so a loop that stays for less than about three moves' time is simply endured.
+- A move rebuilds all of the rank's synapses, and a learning run may replay its spikes too, which the judge estimates only from the size of the weights. So a loop that stays for less than about three moves' time is simply endured.
 - With `--checkpoint-every never` only the look before the build applies, and with `--compression off` or `--workers` neither does.
