@@ -30,7 +30,8 @@ def test_it_forecasts_a_real_run_and_leaves_nothing(lab):
 
     assert set(given) - set(real) == {"rehearsal"}
     lacking = {key for key in set(real) - set(given) if not key.endswith("_digest")}
-    assert lacking == {"checksum", "shares", "balanced_shares", "rebalancings", "transport", "saving"}
+    of_shares = {"shares", "balanced_shares", "rebalancings"}
+    assert lacking == of_shares | {"checksum", "transport", "saving", "storage"}
     for report in settled, given:
         assert report["synapses"] * 8 == real["synapses"]
         assert report["synaptic_events"] * 8 == pytest.approx(real["synaptic_events"], rel=0.15)
