@@ -14,7 +14,7 @@ Once a generation has it, it goes the way of any machine that comes back with an
 | When does a spare join? | In the generation of the eviction | Going on without it first costs a second build, and the model may not fit meanwhile. With two working machines, one disk would be left. |
 | When does a machine fill a free place? | Right after a save | At once loses all unsaved steps. A stop with a save would need a third kind of ending in the ranks. With `--checkpoint-every never`, it waits for the next fault. |
 | Does a machine that wakes after its eviction return by itself? | No, it exits with 3 | It may hang or be half cut off, and would cost a timeout and two builds each time. |
-| Which machines are the spares at a `resume`? | Those with the oldest marks, but never the first | The last of the list may by now hold the state. The first leads the start, and readers expect the record there. Leaving one holder out for it is one lost disk. |
+| Which machines are the spares at a `resume`? | Those with the oldest marks, but never the first, and no holder of the state unless the user raises `--spares` | The last of the list may by now hold the state. The first leads the start, and readers expect the record there. Leaving one holder out for it used up the disk that promise 6 lets a run lose (bug 1720). |
 | How does a waiting machine learn of the end? | The first launcher tells it, for half a second at most | Its timeout would hold a shared folder's lock for five minutes. |
 
 Only a launcher that knows which generation ran last may add machines. Otherwise the half that has lost the witness's record would add itself again.

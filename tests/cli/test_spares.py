@@ -4,10 +4,11 @@ import re
 import shutil
 
 import pytest
-from cluster import Cluster, kill_all
-from lab import ENDLESS
+from cluster import Cluster, as_printed, kill_all
+from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import EVICT
+from witnesses import LOST_STEPS, MISSING_DISKS, NEW_WITNESS, lose_records, records_in, resume_all
 
 WAITS = "waits for a place"
 
@@ -67,7 +68,8 @@ def test_a_spare_takes_a_lost_machines_place_and_that_one_becomes_the_spare(lab,
     assert "stopped without this machine" in runs[0].log
     saved = lab.status(cluster.folders[1])["last_saved_step"]
     finish(cluster)
-    assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (saved, machines - 1)
+    working = machines - 1 if shared_folder else machines  # the first, and all whose disks have the state
+    assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (saved, working)
 
 
 @pytest.mark.parametrize("shared_folder", [False, True])
@@ -77,6 +79,60 @@ def test_spares_that_were_not_needed_end_with_the_run(lab, shared_folder):
     cluster.resume_until(70, "--spares", 0)
     assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (500, 4)
     lab.check()
+
+
+def test_no_disk_with_the_saved_state_is_left_out_of_a_start(lab):
+    cluster = Cluster(lab, 4)
+    runs = begin(cluster, 2)
+    for lost, spare in ((1, 2), (0, 3)):
+        kill_all([runs[lost]])
+        when_taken_in(runs[spare], 0)
+    cluster.stop(runs[2:])
+    saved = lab.status("disk2")["last_saved_step"]
+    duration = lab.soon("disk2")
+
+    def damage(folder):
+        for file in lab.path.glob(f"{folder}/checkpoints/*/*.state"):
+            file.write_bytes(b"damaged")
+
+    damage("disk2")
+    words = [
+        (cluster.folders[each], "--out", f"branch{each}", *cluster.host_options(each)) for each in cluster.all
+    ]
+    assert not any(ends([lab.start("branch", *each, *duration, "--timeout", 30) for each in words]))
+    assert lab.report("branch0")["first_step"] == saved
+    assert not any(ends(resume_all(cluster, *duration, "--timeout", 30)))
+    assert lab.report()["first_step"] == saved
+    lab.check()
+    damage("run")
+    finish(cluster)
+    assert lab.report()["first_step"] > saved and lab.report()["layout"]["hosts"] == 3
+
+
+def test_a_resume_that_asks_for_more_spares_gets_them(lab):
+    cluster = Cluster(lab, 3).run_until(20, *EVICT)
+    cluster.resume_until(40, "--spares", 1)
+    assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (200, 2)
+
+
+def test_a_spare_does_not_keep_the_users_word_for_later(lab):
+    cluster = Cluster(lab, 4).run_until(20, "--checkpoint-every", 30, "--spares", 2, *EVICT)
+    lose_records(lab.path)
+    runs = resume_all(cluster, *ENDLESS, NEW_WITNESS, MISSING_DISKS, LOST_STEPS)
+    runs[0].when_saved_again()
+    for run in runs[2:]:
+        run.when_logged(WAITS)
+    runs[3].stop()
+    assert not {NEW_WITNESS, MISSING_DISKS, LOST_STEPS} & {*as_printed(runs[3])}
+    kill_all([runs[1]])
+    (record,) = records_in(lab.path)
+    record.rename(lab.path / "unmounted")
+    until(
+        lambda: "going on from" in runs[2].log or "record is missing" in runs[0].log.partition("taking in")[2]
+    )
+    assert not records_in(lab.path)
+    (lab.path / "unmounted").rename(record)
+    when_taken_in(runs[2], 200)
 
 
 @pytest.mark.parametrize(

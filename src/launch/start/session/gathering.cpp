@@ -19,6 +19,7 @@ OriginState survey_origin(const Path& origin, Rank members) {
     if (manifest) state.run = manifest->run;
     const StoredSteps steps = stored_steps(*make_system_disk(), origin);
     if (steps.epoch != 0) state.saved = steps.saved;
+    state.is_only_disk = steps.disks == 1;
     if (manifest && settings_from(manifest->options).evict_after && steps.witness)
       state.witnessed = witnessed_step(*steps.witness, open_witness);
   } catch (const WitnessAway&) {  // The branch command has told of that.

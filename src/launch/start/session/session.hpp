@@ -43,7 +43,8 @@ class Session {
   void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
   /// The request's options, for as long as a plain `resume` would not have them.
   Options unstored_options() const { return has_stored_options_ ? Options() : given_options_; }
-  /// The ranks have loaded their state, so the user's word must not carry over to later losses.
+  /// The ranks have loaded their state, or the run has started without this machine. So the user's word must
+  /// not carry over to later losses.
   void note_recovery() {
     has_recovered_ = true;
     job_.consent = {};

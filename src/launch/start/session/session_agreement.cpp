@@ -100,7 +100,8 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
       say("no other machine answers, and the run in this folder needs none");
       return ending;
     }
-    startup.wait_for_terms([&](const Path& origin) { return survey_origin(origin, group_.members); });
+    startup.wait_for_terms([&](const Path& origin) { return survey_origin(origin, group_.members); },
+                           [&] { note_recovery(); });
     lock_probe_.reset();
     take_terms(startup);
   } catch (const InputError& error) {
@@ -127,6 +128,7 @@ FolderState Session::survey_folder() {
           .cannot_begin = cannot_begin_,
           .marked_epoch = found_steps_.epoch,
           .consent = request_.consent,
+          .is_only_disk = found_steps_.disks == 1,
           .is_unfilled = found_steps_.epoch == 0 && begun_ != 0,
           .course = course_,
           .origin = origin};
@@ -174,6 +176,8 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   callbacks.draft = [this, check, &machines](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options);
     check(terms, false);
+    const Machine stored_spares =
+        terms.manifest && terms.manifest->run != 0 ? settings_from(terms.manifest->options).spares : 0;
     if (terms.manifest && is_converted_ && share_one_record(states))
       terms.refusal = shortage_for_copy(
           job_.folder, settings_from(changed(terms.manifest->options, request_.options)).disk_budget);
@@ -188,8 +192,13 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (!terms.refusal.empty()) terms.manifest.reset();
     terms.origin = group_.member;
     Terms encoded = terms.encode();
-    if (terms.manifest && group_.role == Role::launcher)
-      encoded.spares = choose_spares(folders_of(states), settings_from(terms.manifest->options).spares);
+    if (terms.manifest && group_.role == Role::launcher) {
+      const Machine spares = settings_from(terms.manifest->options).spares;
+      const std::optional<Origin>& origin = terms.manifest->origin;
+      encoded.spares = choose_spares(folders_of(states), spares,
+                                     request_.options.contains("spares") && spares > stored_spares,
+                                     origin ? std::optional(origin->step) : std::nullopt);
+    }
     // A member would take a refusal of a lower revision for an earlier command's, and wait.
     for (const auto& [machine, state] : states) {
       if (!terms.manifest) encoded.revision = std::max(encoded.revision, state->revision);

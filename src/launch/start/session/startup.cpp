@@ -64,7 +64,8 @@ Path Startup::origin_of_others() const {
   return {};
 }
 
-void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey) {
+void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
+                             const std::function<void()>& on_left_out) {
   FolderState own = FolderState::of(state());
   while (!state().terms) {
     const bool asks = own.origin.lacks_command && own.origin.folder.empty();
@@ -73,6 +74,7 @@ void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)
       own.origin.lacks_command = true;
       agreement_.set_folder_state(own.encode());
     }
+    if (state().waits_outside) on_left_out();
     // It was allowed to start so much later.
     if (state().missing_are_reading && !state().waits_outside)
       limit_loading(scheduler_->now() - began_ - timeout_);

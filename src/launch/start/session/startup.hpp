@@ -34,8 +34,10 @@ class Startup {
 
   /// False if no other member is heard of within `limit`.
   bool hears_from_another(Duration limit);
-  /// Calls `survey` if this member lacks the path of a branch's origin, and another tells it.
-  void wait_for_terms(const std::function<OriginState(const Path& origin)>& survey);
+  /// Calls `survey` if this member lacks the path of a branch's origin, and another tells it. Calls
+  /// `on_left_out` while the run goes on without this member.
+  void wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
+                      const std::function<void()>& on_left_out);
   /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
   /// soon as the terms are there.
   Launchers launchers() const;

@@ -67,8 +67,8 @@ Bytes FolderState::encode() const {
   writer.put(cannot_begin.through);
   writer.put(record);
   writer.put(marked_epoch);
-  for (const bool flag :
-       {consent.lost_steps, consent.missing_disks, is_unfilled, origin.lacks_command, origin.is_resumed})
+  for (const bool flag : {consent.lost_steps, consent.missing_disks, is_unfilled, is_only_disk,
+                          origin.lacks_command, origin.is_resumed, origin.is_only_disk})
     writer.varint(flag ? 1 : 0);
   course.put(writer);
   writer.varint(origin.run);
@@ -84,8 +84,9 @@ FolderState FolderState::decode(ByteView bytes) {
   FolderState folder{
       get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(),  reader.get<Step>(),
       reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>(), reader.get<Epoch>()};
-  for (bool* flag : {&folder.consent.lost_steps, &folder.consent.missing_disks, &folder.is_unfilled,
-                     &folder.origin.lacks_command, &folder.origin.is_resumed})
+  for (bool* flag :
+       {&folder.consent.lost_steps, &folder.consent.missing_disks, &folder.is_unfilled, &folder.is_only_disk,
+        &folder.origin.lacks_command, &folder.origin.is_resumed, &folder.origin.is_only_disk})
     *flag = reader.varint() != 0;
   folder.course = Course::get(reader);
   folder.origin.run = reader.varint();
@@ -123,11 +124,24 @@ std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& 
   return holders == 1 ? newest.doubt : "";
 }
 
-MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count) {
+MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count, bool asks_for_more,
+                         std::optional<Step> origin_step) {
+  const auto progress = [&](Machine each) {
+    return std::pair(folders[each].marked_epoch, folders[each].origin.saved);
+  };
+  const FolderState& newest = *std::ranges::max_element(folders, {}, &FolderState::marked_epoch);
+  const auto may_be_needed = [&](Machine each) {
+    const FolderState& folder = folders[each];
+    if (newest.marked_epoch == 0)
+      return origin_step && !folder.origin.is_only_disk && folder.origin.saved >= origin_step;
+    // A crash may have come between two disks' marks of an epoch, or of a step.
+    return !newest.is_only_disk &&
+           (folder.marked_epoch == newest.marked_epoch || (newest.saved > 0 && folder.saved >= newest.saved));
+  };
   MachineSet machines = all_machines(static_cast<Machine>(folders.size()));
-  std::ranges::stable_sort(machines.begin() + 1, machines.end(), std::greater(),
-                           [&](Machine each) { return folders[each].marked_epoch; });
+  std::ranges::stable_sort(machines.begin() + 1, machines.end(), std::greater(), progress);
   machines.erase(machines.begin(), machines.end() - count);
+  if (!asks_for_more) std::erase_if(machines, may_be_needed);
   std::ranges::sort(machines);
   return machines;
 }

@@ -22,6 +22,7 @@ struct OriginState {
   std::string folder = {};         ///< Where the member has looked, once it has.
   bool lacks_command = false;      ///< It never had `branch`, so it looks where another has.
   bool is_resumed = false;         ///< It offers a stored step, and not its own choice.
+  bool is_only_disk = false;       ///< By its mark.
 };
 
 struct FolderState {
@@ -34,8 +35,9 @@ struct FolderState {
   Digest record = 0;                 ///< See record_identity().
   Epoch marked_epoch = 0;            ///< Of its mark. 0 if it has none.
   Consent consent = {};
-  bool is_unfilled = false;  ///< It has no mark, but has joined a run that had one.
-  Course course = {};        ///< Of a script's run.
+  bool is_only_disk = false;  ///< By its mark.
+  bool is_unfilled = false;   ///< It has no mark, but has joined a run that had one.
+  Course course = {};         ///< Of a script's run.
   OriginState origin = {};
 
   Bytes encode() const;
@@ -50,8 +52,11 @@ bool awaits_origins(const std::map<Machine, const MemberState*>& states);
 std::string doubt_of(const FolderState& newest, const std::vector<FolderState>& folders,
                      const Options& given);
 /// The last `count` of those whose folders are furthest behind, since a spare may have taken another's place.
-/// Never the first machine, which leads the start and gets the record.
-MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count);
+/// Never the first machine, which leads the start and gets the record. Unless the user `asks_for_more`, none
+/// whose disk is one of several with the state to load either, since another of those may be damaged.
+/// `origin_step` is a branch's first.
+MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count, bool asks_for_more,
+                         std::optional<Step> origin_step);
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {
