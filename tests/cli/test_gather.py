@@ -10,8 +10,8 @@ from earlier import ACCEPT, stored
 from gates import Gates, needs_gates
 from lab import MOCKS, MODEL
 from seeds import seeds
-from test_identity import ends, spikes, warm_up
-from trees import plant, snapshot
+from test_identity import spikes, warm_up
+from trees import snapshot
 
 ALONE = ("--hosts", "localhost")
 
@@ -46,6 +46,18 @@ def test_one_folder_then_goes_on_alone_and_the_others_are_as_they_were(lab, stay
     lab.call("weights", "run", "--synapse-type", "learning")
     lab.call("branch", "run", "--out", "next", *ALONE)
     goes_on_from_the_saved_step(lab)
+
+
+def test_kept_checkpoints_outlast_the_folders_that_they_were_gathered_from(lab):
+    options = ("--checkpoint-every", 15, "--keep-every", 30, "--weights-every", "4checkpoints")
+    cluster = Cluster(lab, 4).run_until(90, *options)
+    lab.call("gather", *cluster.folders)
+    for folder in cluster.folders[1:]:
+        shutil.rmtree(lab.path / folder)
+    for step in (300, 600):
+        lab.call("branch", "run", "--out", f"from{step}", "--from-step", step, "--duration", 100, *ALONE)
+        assert lab.report(f"from{step}")["first_step"] == step
+        lab.check(f"from{step}")
 
 
 @pytest.mark.parametrize(

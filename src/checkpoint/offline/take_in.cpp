@@ -1,5 +1,6 @@
 #include "spikemux/take_in.hpp"
 
+#include <algorithm>
 #include <functional>
 #include <utility>
 
@@ -8,6 +9,7 @@
 #include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/files/segment.hpp"
+#include "spikemux/kept_checkpoints.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -40,6 +42,30 @@ bool holds_part(Disk& disk, const Path& folder, StateKind kind, const Checkpoint
     }
   }
   return false;
+}
+
+bool holds_parts_of(Disk& disk, const Path& folder, const Path& other) {
+  for (const StateKind kind : all_state_kinds) {
+    for (const Path& states : states_and_copies_in(other, kind)) {
+      for (const auto& id : parse_all<CheckpointId>(disk.list(states))) {
+        for (const PartName& name : parse_all<PartName>(disk.list(states / id.name()))) {
+          if (!holds_part(disk, folder, kind, id, name.part)) return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
+/// Relative to `folder`: itself, and those of its kept checkpoints, which are laid out like it. A crash may
+/// have kept this disk's mark from a kept step, so kept_steps() would not do.
+std::vector<Path> folders_with_states_in(Disk& disk, const Path& folder) {
+  const Path kept = kept_folder({}, 0).parent_path();
+  std::vector<Path> folders = {Path()};
+  for (const std::string& name : list_unless_broken(disk, folder / kept)) {
+    if (disk.is_folder(folder / kept / name)) folders.push_back(kept / name);
+  }
+  return folders;
 }
 
 class Intake {
@@ -162,8 +188,10 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(noting, folder, other, own ? own : theirs);
   intake.take_segments();
-  for (const StateKind kind : all_state_kinds) {
-    for (const Path& states : states_and_copies_in({}, kind)) intake.take_states(states);
+  for (const Path& each : folders_with_states_in(noting, other)) {
+    for (const StateKind kind : all_state_kinds) {
+      for (const Path& states : states_and_copies_in(each, kind)) intake.take_states(states);
+    }
   }
   if (kinship == Kinship::same_run) intake.take_progress();
   noting.require_no_failure(is_of_other);
@@ -172,14 +200,7 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
 
 bool spikemux::holds_states_of(Disk& disk, const Path& folder, const Path& other) {
   using namespace checkpoint;
-  for (const StateKind kind : all_state_kinds) {
-    for (const Path& states : states_and_copies_in(other, kind)) {
-      for (const auto& id : parse_all<CheckpointId>(disk.list(states))) {
-        for (const PartName& name : parse_all<PartName>(disk.list(states / id.name()))) {
-          if (!holds_part(disk, folder, kind, id, name.part)) return false;
-        }
-      }
-    }
-  }
-  return true;
+  return std::ranges::all_of(folders_with_states_in(disk, other), [&](const Path& each) {
+    return holds_parts_of(disk, folder / each, other / each);
+  });
 }
