@@ -36,7 +36,9 @@ Real-time factors on 16 of 32 virtual cores of an EPYC, for 900 ms. The two prog
 The aim was a cost of 15% at most. Of the 18 runs with a loop, three missed it: 17% once for `microcircuit`, and 22 and 34% for `areas` in the first turn, when the host took most time from the machine.
 
 A loop that began 2 s after the start cost `microcircuit` 6% over 40 s of model time, but 73% over 10 s, where the waiting and the move take most of the run (one run each). On 2 × 8, a run of 8 s ended before either rank had moved, and lost 55%.
-A throwaway build forced a move of one of two learning ranks, and one in a script's run. Both kept their results. No real run has yet been seen to come back to a core; only the judge's tests do.
+A throwaway build forced a move of one of two learning ranks, and one in a script's run. Both kept their results.
+
+In one run each, 1 × 16 left a core 6 s after a loop began, and came back 47 s after it had ended. **On 2 × 8 it took 25 s to leave,** and the workers were unbound at the end. Presumably the crowding wanders between the ranks, so that each sees only a part of it. What that layout loses afterwards was not measured.
 
 ## Wrong guesses
 
