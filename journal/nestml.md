@@ -48,6 +48,7 @@ Smaller differences:
 - NESTML records an inline with the *next* step's current.
 - It keeps an alpha kernel as a value and its derivative, and we keep the two terms. So currents that are under way differ if their time constant is set anew.
 - NESTML keeps `C nF = 0.2 nF` as 200, and converts it again in some equations. Our first version converted by the book, and so differed silently. Such declarations are now refused.
+- We follow the text where NESTML 9.1.0 does not. It converts a literal twice, so `I = 0.2 nA` is 200,000 pA there. It compares Hz with 1/ms without converting. It cuts off `1 / (2)` and `n**2 / m` as integers. It reads `not a > b` as `(not a) > b`. And it ignores a connection's value for a parameter of the target's trace.
 - The forms of NESTML 8 and earlier follow their documents and the studies' files. No older NESTML was run.
 
 ## The cost

@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 DATA = Path(__file__).parents[1] / "data" / "nestml"
 MODEL = """
 simulation = { duration_ms = 100, seed = 2 }
@@ -74,3 +76,24 @@ schedule = [{{ start = 30, params = {{ top = 50 }} }}]
         lab.call("weights", each, "--synapse-type", "own").stdout for each in ("run", "whole", "slower")
     )
     assert run == whole != slower
+
+
+@pytest.mark.parametrize(("sign", "bound"), [("", "max"), ("-", "min")])
+def test_a_normalization_takes_no_lower_bound_for_an_upper_one(lab, sign, bound):
+    text = (DATA / "tagged.nestml").read_text().replace("min(top, w + rate * tag)", f"w + {sign}rate * tag")
+    (lab.path / "rule.nestml").write_text(text.replace("max(0.0,", f"{bound}({sign}1,"))
+    (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 50 }}
+population = [{{ name = "n", size = 5, model = "iaf_psc_exp", params = {{ I_e = "uniform(500, 900)" }} }}]
+projection = [{{ source = "n", target = "n", rule = "all_to_all", weight = {sign}9, synapse_type = "own" }}]
+[[synapse_type]]
+name = "own"
+model = "rule.nestml"
+normalization = {{ interval = 50, mean = {sign}20 }}
+""")
+    lab.call("run", "model.toml", "--out", "run")
+    lab.check(model="model.toml")
+    weights = ("weights", "run", "--synapse-type", "own")
+    values = [float(row.split(",")[2]) for row in lab.call(*weights).stdout.splitlines()[1:]]
+    assert sum(values) / 25 == pytest.approx(float(f"{sign}20"))
+    assert lab.call(*weights, "--histogram", 3).stdout.endswith(f",inf,0,0\nat_bound,{sign}1,{sign}1,0,0\n")

@@ -70,13 +70,16 @@ TEST(Nestml, AVariableThatIsNoNumberStopsTheRunAtItsStep) {
 }
 
 TEST(Nestml, ConditionsAndPortsAreChecked) {
-  const std::string alpha = nestml_text("alpha");
+  const std::string alpha = nestml_text("alpha"), closed = "model closed:\n state:\n  x real = 0\n";
   const std::pair<std::string, const char*> cases[] = {
       {inline_population(alpha, "V_reset = -50"), "breaks the condition on V_reset at the NESTML text:11:9"},
       {inline_population(alpha, "V_reset = 'uniform(-60, -50)'"), "breaks the condition on V_reset"},
       {inline_population(alpha, "waiting = 0.5"), "breaks the type integer of waiting"},
       {inline_population(alpha, "C_m = 0"), "C_m must be above 0"},
       {inline_population(alpha, "pause = 3"), "unknown parameter of alpha_neuron 'pause'"},
+      {inline_population(closed, "") + projection("n", "n", ""), "of closed, has no input for spikes"},
+      {inline_population(closed, "") + "[[stimulus]]\nmodel = 'dc_generator'\ntarget = 'n'\namplitude = 5\n",
+       "a closed takes no current from a dc_generator"},
       {population("n", 1, "missing.nestml", ""), "cannot read missing.nestml"},
       {population("n", 9, nestml_path("plateau"), "") + projection("n", "n", ""),
        "needs a receptor_type from 1 to 3, for its ports proximal, tuft, soma"}};
@@ -127,6 +130,12 @@ TEST(Nestml, AWeightThatChangesItsSignStopsTheRun) {
   const auto fails = ThrowsMessage<InputError>(HasSubstr("if a weight changes its sign"));
   EXPECT_THAT([&] { simulate(model, {}); }, fails);
   EXPECT_THAT([&] { reference_outcome(model); }, fails);
+
+  const std::string onto_parrots = learning_network(rule(nestml_text("tagged"))) +
+                                   population("p", 9, "parrot_neuron", "") +
+                                   projection("n", "p", "synapse_type = 'l'");
+  EXPECT_THAT([&] { model_from(onto_parrots, 1); },
+              ThrowsMessage<InputError>(HasSubstr("cannot end on a parrot_neuron")));
 }
 
 TEST(Nestml, ATargetKeepsOneTimeConstantForItsTrace) {

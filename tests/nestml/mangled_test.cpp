@@ -109,7 +109,7 @@ void run_synapse(const std::string& text) {
   Learned synapse = {1, 0};
   model.at_target_spike(synapse, {1, 1});
   model.at_source_spike(synapse, {1, 1, 1});
-  EXPECT_GE(synapse.weight * model.compiled.bound.value_or(1), 0);
+  EXPECT_GE(synapse.weight * (model.compiled.range.low < 0 ? -1 : 1), 0);
 }
 
 void try_mangled(const std::vector<std::string>& names, void (*run)(const std::string&)) {

@@ -60,7 +60,8 @@ TEST(Nestml, ExpressionsHaveTheirValuesAsConstantsAndInAStep) {
       {"real", "two ** 3 ** two", 512},
       {"real", "(-two) ** (two + 1)", -8},
       {"real", "two ** 0.5", std::sqrt(2)},
-      {"real", "(true or two > 3 and false) ? 1 : 0", 0},
+      {"real", "(true or two > 3 and false) ? 1 : 0", 1},
+      {"real", "(false and true or not two > 3 and true) ? 1 : 0", 1},
       {"real", "not two > 3 ? 5 : 6", 5},
       {"real", "seven / 2", 3.5},
       {"real", "seven / (seven - 5) + seven % 4", 6},
@@ -112,6 +113,15 @@ TEST(Nestml, LinearEquationsAreExactAlsoWithEqualOrTinyTimeConstants) {
   Neuron swinging(with_equations("x real = 1\n  x' 1/ms = 0 / ms", "x'' = -x / tau**2"));
   swinging.run(1000);
   EXPECT_NEAR(swinging["x"], std::cos(50), 1e-12);
+}
+
+TEST(Nestml, AQuotientOfIntegersKeepsItsFractionInAnEquation) {
+  Neuron neuron(with_equations("x, y real = 0",
+                               "kernel k = 3 / (1 + 1) * exp(-t / tau)\n  inline half real = 1 / (1 + 1)\n"
+                               "  x' = half / tau\n  y' = convolve(k, s) / tau"));
+  neuron.run(1, 1);
+  EXPECT_NEAR(neuron["x"], 0.025, 1e-15);
+  EXPECT_EQ(neuron["k__X__s"], 1.5);
 }
 
 TEST(Nestml, OtherEquationsKeepTheirBoundOrFail) {
@@ -178,6 +188,8 @@ TEST(Nestml, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"waiting -= 1", "tau_m = 1 ms", "'tau_m' is no variable of the state"},
       {"waiting -= 1", "V_m += I_e", "41:17: the units here have different dimensions"},
       {"waiting -= 1", "waiting = exp(tau_m * 1 Hz)", "cancel but for a factor of 1e-3"},
+      {"waiting -= 1", "waiting = 2 nA", "41:23: a plain number meets a unit here that NESTML may rescale"},
+      {"waiting > 0", "waiting > 2 s", "a plain number meets a unit"},
       {"waiting -= 1", "waiting = (1", "41:23: this bracket is never closed"},
       {"waiting -= 1", "waiting = " + std::string(500, '-') + "1", "nested more than 200 deep"},
       {"waiting -= 1", "integrate_odes(waiting)", "no variable with a differential equation"},

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <limits>
+
 #include "nestml/texts.hpp"
 #include "spikemux/errors.hpp"
 
@@ -27,11 +29,11 @@ TEST(NestmlSynapse, WhatDependsOnOneSideIsKeptOnceForIt) {
   EXPECT_EQ(rule.tau_minus, 25);
   EXPECT_EQ(rule.tau_minus_triplet, 90);
   EXPECT_EQ(rule.state.own, 0.5);
-  EXPECT_EQ(rule.bound, 60);
+  EXPECT_EQ(rule.range.high, 60);
 
   const CompiledRule pair = define(nestml_text("pair")).compiled;
   EXPECT_FALSE(pair.state.own || pair.state.second_source || pair.state.has_slow_target);
-  EXPECT_EQ(pair.bound, 100);
+  EXPECT_EQ(pair.range.high, 100);
 }
 
 TEST(NestmlSynapse, AValueOfZeroChangesNothingOfWhatIsKept) {
@@ -39,6 +41,31 @@ TEST(NestmlSynapse, AValueOfZeroChangesNothingOfWhatIsKept) {
   synapse.values[0] = 0;
   synapse.compile();
   EXPECT_TRUE(synapse.state().own && synapse.state().second_source && synapse.state().has_slow_target);
+}
+
+TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
+  constexpr double open = std::numeric_limits<double>::infinity();
+  const std::tuple<const char*, double, double> cases[] = {
+      {"w += 1", 0, open},
+      {"w = max(2, w - 1)", 2, open},
+      {"w = min(inf, max(2, w - 1))", 2, open},
+      {"w = min(9, w + 1)", 0, 9},
+      {"w = clip(w + 1, 2, 9)", 2, 9},
+      {"w = min(-2, w + 1)", -open, -2},
+      {"w = min(0, w + 1)", -open, 0},
+      {"w = -9 * min(1, w / -9 + 1)", -9, 0},
+      {"w += 1\n  if w < 2:\n   w = 2", 2, open},
+      {"w += 1\n  if w > 9:\n   w = 9\n  elif w <= 2:\n   w = 2", 2, 9},
+      {"w = w + 1 < 9 ? w + 1 : 9", 0, 9},
+      {"w = w < 1 ? 3 : w * 2", 0, open},
+  };
+  for (const auto& [change, low, high] : cases) {
+    const WeightRange range =
+        define("model s:\n state:\n  w real = 1\n input:\n  p <- spike\n onReceive(p):\n  " +
+               std::string(change) + "\n  emit_spike(w)\n")
+            .compiled.range;
+    EXPECT_EQ(std::pair(range.low, range.high), std::pair(low, high)) << change;
+  }
 }
 
 TEST(NestmlSynapse, OlderFormsKeepTheirMeaning) {
@@ -67,7 +94,7 @@ synapse old:
   EXPECT_EQ(old.default_weight, -2);
   const DefinedSynapse synapse(old.rule);
   EXPECT_EQ(synapse.state().source.tau_ms, 7);
-  EXPECT_EQ(synapse.compiled.bound, -9);
+  EXPECT_EQ(synapse.compiled.range.low, -9);
   Learned learned = {-2};
   synapse.at_target_spike(learned, {.source_trace = 0.5});
   EXPECT_EQ(learned.weight, -3.5);
@@ -87,6 +114,8 @@ TEST(NestmlSynapse, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"y = 2", "y = tag", "may keep one variable, which is 'tag'; 'y' is one more"},
       {"y = 2", "y = t / tau_y", "the time 't' cannot be read here"},
       {"y = 2", "y = random_normal(0, 1)", "random_normal() is not supported"},
+      {"y_slow += 0.5", "y_slow += 0.5\n        w += x * y_slow",
+       "38:9: 'y_slow' is read after this change, which NESTML would not count"},
       {"y real = 0", "y real = 1", "a target's trace must begin at 0"},
       {"max(0.0, w - rate)", "max(-1, w - rate)", "weights that change their sign, from -1 to 60"},
       {"emit_spike(w)", "emit_spike(w * tag)", "short-term plasticity is not"},

@@ -32,6 +32,7 @@ struct NeuronEquations {
   std::size_t coefficients = 0;
   std::size_t linear_variables = 0;
   double step_ms = 0;
+  bool takes_current = false;
   std::vector<std::string> ports;       ///< One name for each receptor_type.
   std::vector<std::string> conditions;  ///< Where each stands.
   equations::Program check;             ///< From the parameters to whether each holds.

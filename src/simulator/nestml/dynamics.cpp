@@ -89,7 +89,7 @@ std::size_t Dynamics::add_convolution_variable(const std::string& name, const st
 // With z_k' = r z_k + z_(k+1), a jump of z_k by k! c gives z_0 the term c t^k exp(r t).
 Dynamics::Convolution Dynamics::convolve_function(const Equation& kernel, const std::string& port) {
   if (kernel.value.kind == Kind::call && kernel.value.name == "delta") return {.is_impulse = true};
-  const Value value = interpreter_.value_of(kernel.value);
+  const Value value = interpreter_.value_of_kernel(kernel);
   const auto sum = as_exponential_sum(graph_, value.node, time_);
   if (!sum) {
     refuse(kernel.place,

@@ -114,6 +114,8 @@ Node Interpreter::converted(const Value& value, const Type& type, Place place) {
              *factor);
     }
     node = graph_.multiply(graph_.number(*factor), node);
+  } else if ((from.is_foreign() || type.unit.is_foreign()) && node != zero) {
+    refuse(place, "a plain number meets a unit here that NESTML may rescale; use ms, mV, pA, nS, pF or GOhm");
   } else if (!from.has_dimension() && from.decades != type.unit.decades && from.decades != 0 &&
              node != zero) {
     refuse(place,
@@ -159,6 +161,13 @@ Value Interpreter::value_of_inline(const Declaration& declaration) {
   const Node node = initial_value(declaration);
   locals_ = std::move(outer);
   return {node, declaration.type};
+}
+
+Value Interpreter::value_of_kernel(const Equation& kernel) {
+  is_in_equation_ = true;
+  const Value value = value_of(kernel.value);
+  is_in_equation_ = false;
+  return value;
 }
 
 Value Interpreter::value_of_name(const Expression& name) {
@@ -220,8 +229,10 @@ Value Interpreter::arithmetic(const Expression& operation, const Value& a, const
   }
   const Node quotient = graph_.divide(a.node, b.node);
   if (symbol == "%") return {graph_.subtract(a.node, graph_.multiply(b.node, truncated(quotient))), a.type};
-  // NESTML's code divides two integers as C++ does, unless the divisor is written as a number.
-  if (kind == Kind::integer && operation.operands[1].kind != Expression::Kind::number)
+  // NESTML's code divides two integers as C++ does, unless the divisor is written as a number. But equations
+  // pass through its algebra, where a quotient keeps its fraction.
+  const bool is_algebra = is_in_equation_ && !is_in_function() && symbol == "/";
+  if (kind == Kind::integer && !is_algebra && operation.operands[1].kind != Expression::Kind::number)
     return {truncated(quotient), {kind}};
   if (symbol == "//") refuse(operation.place, "'//' is supported only between two integer variables");
   return {quotient, {Kind::real, a.type.unit.over(b.type.unit)}};

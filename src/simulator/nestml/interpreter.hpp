@@ -57,6 +57,8 @@ class Interpreter {
 
   Value value_of(const Expression& expression);
   Value value_of_inline(const Declaration& declaration);
+  /// Of a kernel that is a function of t.
+  Value value_of_kernel(const Equation& kernel);
   Node converted(const Value& value, const Type& type, Place place);
   Node truth_of(const Expression& expression);
   /// An equation of higher order gives several.

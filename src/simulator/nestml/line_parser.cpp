@@ -10,10 +10,10 @@ namespace {
 
 using Kind = Expression::Kind;
 
-/// The loosest first. In NESTML, `and` binds no tighter than `or`.
-constexpr std::array<std::array<std::string_view, 7>, 4> binary_operators = {
-    {{"and", "or"}, {"<", "<=", "==", "!=", "<>", ">=", ">"}, {"+", "-"}, {"*", "/", "//", "%"}}};
-constexpr std::size_t comparison_level = 1;
+/// The loosest first. NESTML's grammar has one level for `and` and `or`, but its C++ has the usual two.
+constexpr std::array<std::array<std::string_view, 7>, 5> binary_operators = {
+    {{"or"}, {"and"}, {"<", "<=", "==", "!=", "<>", ">=", ">"}, {"+", "-"}, {"*", "/", "//", "%"}}};
+constexpr std::size_t comparison_level = 2;
 constexpr std::string_view bit_operators[] = {"&", "|", "^", "~", "<<", ">>"};
 constexpr std::size_t most_names_in_a_declaration = 16;
 

@@ -184,6 +184,8 @@ class Builder {
   void describe_model(const NeuronStep& step) {
     const std::vector<std::string>& ports = made_.equations.ports = step.receptors();
     if (ports.size() > 1) made_.port_names.assign(ports.begin(), ports.end());
+    made_.equations.takes_current =
+        std::ranges::count(model_.ports, InputPort::Takes::current, &InputPort::takes) > 0;
     NeuronModel& model = made_.model;
     model.name = kept(model_.name);
     model.number = defined_model_number;

@@ -41,11 +41,16 @@ bool is_bound(Op op) { return op == Op::min || op == Op::max; }
 struct Outcomes {
   std::set<Node> terms;
   std::set<Node> bounds;  ///< The numbers in min() and max().
+  bool has_floor = false, has_ceiling = false;
 };
 
 Outcomes outcomes_of(Graph& graph, Node root) {
   Outcomes found;
   std::set<Node> seen;
+  const auto note_bound = [&](Node node, bool is_ceiling) {
+    if (std::isfinite(graph.constant(node).value_or(infinity)))
+      (is_ceiling ? found.has_ceiling : found.has_floor) = true;
+  };
   for (std::vector<Node> open = {root}; !open.empty();) {
     const Node node = open.back();
     open.pop_back();
@@ -58,13 +63,25 @@ Outcomes outcomes_of(Graph& graph, Node root) {
       open.insert(open.end(), {b, c});
     } else if (is_bound(term.op) && graph.constant(number)) {
       found.bounds.insert(number);
+      note_bound(number, term.op == Op::min);
       open.push_back(other);
     } else if (term.op == Op::multiply && graph.constant(number) &&
                is_bound(inner.op)) {  // Wmax * min(1, ...)
       const Node first = graph.multiply(number, inner.operands[0]);
-      open.push_back(graph.apply(inner.op, first, graph.multiply(number, inner.operands[1])));
+      const Op op = (inner.op == Op::min) == (graph[number].sign > 0) ? Op::min : Op::max;
+      open.push_back(graph.apply(op, first, graph.multiply(number, inner.operands[1])));
     } else {
       found.terms.insert(node);
+    }
+  }
+  for (const Node node : seen) {  // if w > Wmax: w = Wmax
+    if (graph[node].op != Op::select) continue;
+    const auto [condition, then, otherwise] = graph[node].operands;
+    const auto [lower, higher, unused] = graph[condition].operands;
+    if (graph[condition].op != Op::less && graph[condition].op != Op::less_or_equal) continue;
+    if (!seen.contains(lower) || !seen.contains(higher)) continue;
+    for (const Node side : {lower, higher}) {
+      if (side == then || side == otherwise) note_bound(side, (side == lower) == (side == then));
     }
   }
   return found;
@@ -118,8 +135,8 @@ class Rule final : public RuleDefinition {
       const std::vector<Node> at_target = graph_.substitute(rule_.at_target_, numbers_);
       std::vector<Node> at_source = graph_.substitute(rule_.at_source_, numbers_);
       check_unpaired_spikes(at_target);
-      made.bound = bound_of({at_source[0], at_target[0]});
-      at_source[0] = guarded(at_source[0], made.bound.value_or(1) < 0);
+      made.range = range_of({at_source[0], at_target[0]});
+      at_source[0] = guarded(at_source[0], made.range.low < 0);
       const Node weight = rule_.all_.variables[0].leaf;
       made.equations = std::make_shared<RuleEquations>(RuleEquations{
           equations::compile(graph_, std::array{weight, rule_.own_, rule_.source_, rule_.slow_target_},
@@ -183,23 +200,28 @@ class Rule final : public RuleDefinition {
       }
     }
 
-    /// The largest number at which a handler holds the weight.
-    std::optional<double> bound_of(std::initializer_list<Node> weights) {
-      double lowest = 0, highest = 0;
+    /// The outermost numbers at which the handlers hold the weight, from below and from above.
+    WeightRange range_of(std::initializer_list<Node> weights) {
+      double lowest = infinity, highest = -infinity;
+      bool has_floor = false, has_ceiling = false;
       for (const Node weight : weights) {
         Outcomes outcomes = outcomes_of(graph_, weight);
+        has_floor |= outcomes.has_floor;
+        has_ceiling |= outcomes.has_ceiling;
         outcomes.terms.merge(outcomes.bounds);
         for (const Node node : outcomes.terms) {
-          const double value = graph_.constant(node).value_or(0);
-          if (!std::isfinite(value)) continue;
-          lowest = std::min(lowest, value);
-          highest = std::max(highest, value);
+          const std::optional<double> value = graph_.constant(node);
+          if (!value || !std::isfinite(*value)) continue;
+          lowest = std::min(lowest, *value);
+          highest = std::max(highest, *value);
         }
       }
       if (lowest < 0 && highest > 0)
         refuse(rule_.all_.variables[0].place,
                "weights that change their sign, from {} to {}, are not supported", lowest, highest);
-      return lowest == highest ? std::nullopt : std::optional(lowest + highest);
+      if (lowest < 0 || (has_ceiling && !has_floor && highest == 0))
+        return {has_floor ? lowest : -infinity, has_ceiling ? highest : 0};
+      return {has_floor ? lowest : 0, has_ceiling ? highest : infinity};
     }
 
     /// A weight that is no number or has the other sign becomes infinite, which stops the run.

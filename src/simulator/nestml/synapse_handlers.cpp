@@ -49,6 +49,7 @@ class Builder {
     if (emitted_ != made_.variables[0].at_source)
       refuse(emission_->place, "the weight must not change after it has been passed on");
     run(target_, &SynapseVariable::at_target);
+    check_target_traces();
     for (const auto& [key, convolution] : convolutions_) {
       SynapseVariable& variable = made_.variables[convolution.position];
       Node& after = key.second == source_->trigger.name ? variable.at_source : variable.at_target;
@@ -166,7 +167,7 @@ class Builder {
     const Node time = graph_.leaf(Level::state);
     interpreter_.globals["t"] = {{time, {Type::Kind::real, milliseconds}}};
     const Equation& equation = kernel->front();
-    const Value value = interpreter_.value_of(equation.value);
+    const Value value = interpreter_.value_of_kernel(equation);
     interpreter_.globals.erase("t");
     const auto sum = as_exponential_sum(graph_, value.node, time);
     if (!sum || sum->size() != 1 || sum->begin()->second.size() != 1)
@@ -212,6 +213,29 @@ class Builder {
     interpreter_.run(handler->body);
     for (SynapseVariable& each : made_.variables) each.*after = interpreter_.globals.at(each.name).node;
     interpreter_.globals = before;
+  }
+
+  /// NESTML moves the changes of a target's trace into the neuron, and its block then reads the trace without
+  /// them, whatever their place. Where that would differ from the text, it is open which of the two is meant.
+  void check_target_traces() {
+    for (const SynapseVariable& trace : made_.variables) {
+      if (trace.decay == zero || trace.at_source != trace.leaf || trace.at_target == trace.leaf) continue;
+      const auto changes_it = [&](const Statement& each) {
+        return each.kind == Statement::Kind::assignment && each.target.name == trace.name;
+      };
+      Block rest = target_->body;
+      if (std::erase_if(rest, changes_it) == 0) continue;
+      const Scope before = interpreter_.globals;
+      interpreter_.run(rest);
+      const Scope after = std::exchange(interpreter_.globals, before);
+      for (const SynapseVariable& other : made_.variables) {
+        if (&other == &trace || after.at(other.name).node == other.at_target) continue;
+        refuse(std::ranges::find_if(target_->body, changes_it)->target.place,
+               "'{}' is read after this change, which NESTML would not count; move this line to the end of "
+               "its block",
+               trace.name);
+      }
+    }
   }
 
   std::optional<Value> call(const Expression& call) {

@@ -19,7 +19,7 @@ struct CompiledRule {
   /// The time constants of the target's two traces, if it reads them. They take the place of the target's
   /// own.
   std::optional<double> tau_minus, tau_minus_triplet;
-  std::optional<double> bound;  ///< As a built-in rule's Wmax.
+  WeightRange range;  ///< On one side of 0, and open where the rule has no bound.
   std::shared_ptr<const RuleEquations> equations;
 };
 

@@ -207,13 +207,15 @@ inline unsigned learned_doubles(const SynapseTypeSpec& type) {
 }
 
 /// Its Wmax, if it has one, or a Wmin that lies further from 0. All that it delivers has that sign.
+/// It is minus infinity for a defined rule whose negative weights have no limit.
 inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
   if (const auto modulator = modulator_of(type))
     return modulator->range.low < 0 ? modulator->range.low : modulator->range.high;
   std::optional<double> bound;
   visit_plastic(type, [&]<class Model>(const Model& synapse) {
     if constexpr (std::is_same_v<Model, DefinedSynapse>) {
-      bound = synapse.compiled.bound;
+      const auto [low, high] = synapse.compiled.range;
+      if (low < 0 || std::isfinite(high)) bound = low < 0 ? low : high;
     } else if constexpr (Model::plasticity == Plasticity::learning) {
       if constexpr (Model::is_bounded) bound = synapse.Wmax;
     }
@@ -224,6 +226,7 @@ inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
 /// Of a type that learns.
 inline WeightRange weight_range(const SynapseTypeSpec& type) {
   if (const auto modulator = modulator_of(type)) return modulator->range;
+  if (const DefinedSynapse* defined = as_defined(type.model)) return defined->compiled.range;
   const double bound = bound_of(type).value_or(std::numeric_limits<double>::infinity());
   return {std::min(bound, 0.0), std::max(bound, 0.0)};
 }

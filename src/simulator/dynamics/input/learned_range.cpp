@@ -19,11 +19,11 @@ double with_initial_weights(const Model& model, const Projection& projection) {
 }  // namespace
 
 double learned_range(const SynapseTypeSpec& type) {
-  const std::optional<double> bound = bound_of(type);
+  const double bound = std::abs(bound_of(type).value_or(infinity));
   const bool is_frozen = synapse_parameter(type.model, "lambda") == 0 && !type.normalization &&
                          as_defined(type.model) == nullptr;
-  double range = bound && !is_frozen ? std::abs(*bound) : 0;
-  if (!bound && type.normalization) range = type.normalization->goal;
+  double range = bound < infinity && !is_frozen ? bound : 0;
+  if (bound == infinity && type.normalization) range = std::abs(type.normalization->goal);
   for (const RulePhase& phase : type.schedule)
     range = std::max(range, learned_range(SynapseTypeSpec{"", phase.model, {}, type.normalization}));
   return range;

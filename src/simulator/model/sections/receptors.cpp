@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "simulator/equations/neuron_equations.hpp"
+
 namespace spikemux::sim {
 
 Receptor read_receptor(const Table& section) {
@@ -11,10 +13,12 @@ Receptor read_receptor(const Table& section) {
 }
 
 void check_receptor(const Table& section, Receptor receptor, const Population& target) {
-  const bool has_ports = target.model->has_ports();
-  if (has_ports ? receptor >= 1 && receptor <= target.ports : receptor == 0) return;
   const NeuronModel& model = *target.model;
-  std::string demand = "has no ports, and so takes only the receptor_type 0";
+  const bool has_ports = model.has_ports();
+  const bool takes_spikes = model.equations == nullptr || !model.equations->ports.empty();
+  if (takes_spikes && (has_ports ? receptor >= 1 && receptor <= target.ports : receptor == 0)) return;
+  std::string demand =
+      takes_spikes ? "has no ports, and so takes only the receptor_type 0" : "has no input for spikes";
   if (has_ports) {
     demand = fmt::format("needs a receptor_type from 1 to {}, {}", target.ports,
                          model.port_names.empty()

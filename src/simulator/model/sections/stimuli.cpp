@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "simulator/equations/neuron_equations.hpp"
 #include "simulator/model/sections/defaults.hpp"
 #include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
@@ -202,7 +203,8 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
     check_receptor(table, stimulus.receptor, population);
   } else if (stimulus.receptor != 0) {
     table.get("receptor_type").must_be("0 for a current, which reaches no port");
-  } else if (population.model->counts_spikes) {
+  } else if (const NeuronEquations* own = population.model->equations;
+             own != nullptr ? !own->takes_current : population.model->counts_spikes) {
     table.get("target").refuse(
         fmt::format("a {} takes no current from a {}", population.model->name, stimulus.model->name));
   }

@@ -36,7 +36,8 @@ Range range_in(std::string_view text) {
 std::vector<double> bounds_of_rule(const SynapseTypeSpec& type) {
   if (!learns(type)) return {};
   const auto [low, high] = weight_range(type);
-  return bound_of(type) ? std::vector{low, high} : std::vector{low};
+  if (std::isinf(low) || std::isinf(high)) return {std::isinf(low) ? high : low};
+  return {low, high};
 }
 
 /// Where the weights span none, it is NumPy's.
