@@ -564,6 +564,35 @@ TEST_P(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
   });
 }
 
+TEST(HeldSpikes, MeetTheBaselineThatAScheduleSetsAmongThem) {
+  const Model model = model_from(R"(
+    [[population]]
+    name = "cells"
+    size = 2
+    model = "iaf_psc_exp"
+    params = { I_e = 900.0 }
+    [[population]]
+    name = "reward"
+    size = 1
+    model = "volume_transmitter"
+    [[synapse_type]]
+    name = "learning"
+    model = "stdp_dopamine_synapse"
+    volume_transmitter = "reward"
+    params = { c = 1.0 }
+    schedule = [{ start = 0.2, params.b = 0.1 }, { start = 10.2, params.b = 0.2 }]
+    [[projection]]
+    source = "cells"
+    target = "cells"
+    rule = "all_to_all"
+    synapse_type = "learning"
+    weight = 20.0
+    delay = 10.0
+  )",
+                                 30, 1);
+  EXPECT_EQ(simulate(model, {.holds = true}, true), reference_outcome(model, true));
+}
+
 TEST_P(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();

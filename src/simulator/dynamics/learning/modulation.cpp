@@ -29,6 +29,12 @@ std::vector<Step> Modulation::catch_ups(const SynapseTypeSpec& type, Interval st
 }
 
 void Modulation::extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts) {
+  const auto next = std::ranges::upper_bound(type.schedule, last(), {}, &RulePhase::start);
+  if (next != type.schedule.end() && next->start - last() < counts.size()) {
+    const std::size_t in_phase = next->start - last();
+    extend(type, step_ms, counts.first(in_phase));
+    return extend(type, step_ms, counts.subspan(in_phase));
+  }
   const DeclaredModulator rule = modulator_of(type.in_step(last() + 1)).value();
   const double level_decay = math::exp(-step_ms / rule.tau_ms);
   const double own_decay = std::max(tiny, math::exp(-step_ms / rule.own_tau_ms));

@@ -43,7 +43,7 @@ class Modulation {
   Step first() const { return first_; }
   Step last() const { return first_ + static_cast<Step>(points_.size() - 1); }
 
-  /// Adds a step for each of the transmitter's counts of spikes. They lie in one phase of the type.
+  /// Adds a step for each of the transmitter's counts of spikes.
   void extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts);
   /// Once all synapses are caught up to that step.
   void forget_until(Step step);
