@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdint>
 #include <utility>
 
 #include "checkpoint/call.hpp"
@@ -124,6 +125,8 @@ class Runner {
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
     witness_.consult(context, recovery_.reported.epoch);
+    // The user's word holds only for this recovery, which must therefore find all that is lost.
+    if (witness_.accepts_loss()) context.record_policy.newest_bytes = ~std::uint64_t{0};
     remove_unsaved_start(context, model_, origins_step_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {

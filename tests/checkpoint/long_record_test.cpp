@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/files/part.hpp"
 #include "checkpoint/files/step_set.hpp"
 #include "checkpoint/record/check_times.hpp"
 #include "checkpoint/stored_runs.hpp"
@@ -15,6 +16,26 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 SegmentId id_of(const Path& segment) { return segment_named(segment.filename()).value(); }
+
+/// As releases up to 0.5.1 stored it.
+void drop_sample_digest(Disk& disk, const Path& part) {
+  const PartReader reader(disk, part);
+  Counts counts = reader.counts();
+  Bytes with, without, fixed, body(reader.file().body_end());
+  ByteWriter(with).array(counts.to_bytes());
+  counts.sample_digest.reset();
+  ByteWriter(without).array(counts.to_bytes());
+  const Description old = reader.file().read_description();
+  const auto found = std::ranges::search(old.fixed, with);
+  ByteWriter(fixed).raw(ByteView(old.fixed.begin(), found.begin()));
+  ByteWriter(fixed).raw(without);
+  ByteWriter(fixed).raw(ByteView(found.end(), old.fixed.end()));
+  reader.file().read_exactly(0, body);
+  disk.remove(part);
+  const auto file = disk.create(part);
+  file->write(0, body);
+  seal(*file, FileKind::part, body.size(), encode_description(fixed, old.run));
+}
 
 class LongRecord : public StoredRuns {
  protected:
@@ -116,6 +137,16 @@ TEST_F(LongRecord, HasManyDamagedSegmentsMendedInOneRecovery) {
   for (const Path& file : files) EXPECT_FALSE(fs::exists(file)) << file;
 }
 
+TEST_F(LongRecord, IsComputedAgainOnceTheLossOfAnOldSegmentIsAccepted) {
+  const Step step = stop_in_pace_at(2, 20);  // Many small segments would be merged, and so read.
+  for (const Path& file : files_in(scratch.path(), ".spikes")) {
+    if (id_of(file).range.after == 0) flip_bit(file, body_offset + 30);
+  }
+  EXPECT_THAT(run_all(2, 2, step).at(0).error, HasSubstr("add --accept-lost-steps"));
+  accepts_lost_steps = true;
+  EXPECT_EQ(finish(2, 2, step).result.first_step, 0U);
+}
+
 TEST_F(LongRecord, IsReadBesideTheSimulationOnceARoundIsDue) {
   policy.period = 100;
   stop_at(3, 100);
@@ -209,6 +240,31 @@ TEST_F(LongRecord, IsSafeWhileTheFirstDiskIsRefilledAndWholeThereAtTheEnd) {
   put_back();
   stop_in_pace_at(machines, 800);
   EXPECT_GE(stored_steps(disk, folder()).recorded, 800U);
+}
+
+TEST_F(LongRecord, GivesAnEarlierFormatTheDigestOfAllSamplesThoughTheFirstDiskIsLost) {
+  constexpr Machine machines = 4;
+  const Step step = stop_in_pace_at(machines, 40);
+  fs::remove_all(folder(0));
+  for (Machine machine = 1; machine < machines; ++machine) {
+    for (const Path& checkpoint : checkpoints(machine)) {
+      for (const Path& part : files_in(checkpoint, ".state")) drop_sample_digest(disk, part);
+    }
+  }
+  EXPECT_EQ(finish(machines, machines, step + 10).result.first_step, step);
+}
+
+TEST_F(LongRecord, EndsOnAllDisksIfItOutgrowsItsHeadAfterTheLastSave) {
+  constexpr Machine machines = 4;
+  policy.period = 100;  // So the head is one segment, which ends with the save.
+  finish(machines, machines, 20);
+  policy.when = When::never;
+  finish(machines, machines, 60);
+  for (Machine machine = 0; machine < machines; ++machine) {
+    const StoredSteps steps = stored_steps(disk, folder(machine));
+    EXPECT_TRUE(steps.ended) << machine;
+    EXPECT_EQ(steps.recorded, machine == 0 ? 60U : 0U) << machine;
+  }
 }
 
 TEST_F(LongRecord, GoesBackToItsKeepersOnFewerDisks) {

@@ -130,6 +130,11 @@ void Keeper::put_mark(Mark mark, MarkContent content) {
   content.awaits_record = is_read && mark.held == 0 && mark.saved > 0;
   checkpoint::put_mark(context_.disk, context_.folder, mark, content,
                        lists_folder ? std::nullopt : last_mark_);
+  // A keeper's last mark of the head holds more than the next, and so outranks one of the same save.
+  if (last_mark_ > mark) {
+    discard(context_.disk, record_in(context_.folder) / last_mark_.value().name());
+    context_.disk.sync_folder(record_in(context_.folder));
+  }
   last_mark_ = mark;
 }
 

@@ -327,7 +327,10 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   remove_probe(context);
   remove_earlier_probes(context);
   start.record->remove_needless(start.held);
-  if (highest[1] != 0) earlier::take_sample_digests_from_record(context, start);
+  if (highest[1] != 0) {
+    start.record->complete();  // They are taken from the first site.
+    earlier::take_sample_digests_from_record(context, start);
+  }
   const CleanUp clean_up(context, simulation, options, observer);
   const std::optional<SavedCheckpoint> older = clean_up.remove_outdated(start);
   if (start.reserve.first && !first.parts.has_all_copies) restore_first(context, clean_up, first, start);

@@ -21,6 +21,8 @@ class RunWitness {
   Mark last_saved() const { return last_saved_; }
   /// Whether it knows all that the disks do, and so tells what the missing ones have saved.
   bool vouches() const { return vouches_; }
+  /// Whether the user has accepted lost steps for this recovery, on any machine.
+  bool accepts_loss() const { return accepts_loss_; }
   /// Throws StepPassed if last_saved() lies beyond the call, which a crash may have kept from the marks.
   void throw_if_passed() const;
 
