@@ -68,3 +68,32 @@ In the first run, a few minutes earlier, the same five had lost 1 to 7%. After t
 | Held up by saving | 96 | Send less and more rarely, scatter each machine's copies over several paths, and let no slice hold up a checkpoint. |
 | Waiting for the last machine and the relays | 68 | Move shards off a robbed machine within seconds, and keep copies from delaying spikes. |
 | Computing on the mean machine | 41 | The kernel, which is at 7 times the limit. It is the smallest of the three here. |
+
+## The second table: links are sent between checkpoints
+
+`4bb84f7e` sends slow links apart from the checkpoints, and scatters their copies ([slices](two-levels-of-slices.md), [shards](shards.md)). It and the first table's code each ran once, one after the other, for 1,350 ms on 64 new machines.
+These had AVX-512 and streamed 53 GB/s in the median, so the limit is 4.3 ms an interval, or 2.0 core-ns. Both runs gave the same digests of record and weights.
+
+| | `8babf1ca` | `4bb84f7e` |
+| --- | --- | --- |
+| Wall time; core-ns an event; times the limit | 179 s; 95; 46 | 149 s; 79; 39 |
+| An interval: the median, the slowest 1%, the slowest | 125 ms, 793 ms, 18 s | 121 ms, 709 ms, 9 s |
+| Computing, s | 19.3, 28.2, **66.0** | 17.5, 26.4, **66.8** |
+| Packing and sending spikes, s | 0.8, 1.3, 2.6 | 0.7, 1.0, 1.9 |
+| Waiting for other machines' spikes, s | 106, 110, 111 | 101, 104, 104 |
+| Held up by saving, s | 51, 52, 56 | 28, 29, 32 |
+| The last save, s | 13.3 | 6.0 |
+| Ms into an interval at which a machine begins to send | 124, 155, 209 | 46, 74, 156 |
+| Written and sent by the median machine | 7.6 GB, 4.0 GB | 3.9 GB, 2.2 GB |
+| Stolen by the host, % | 3.5, 12, 44 | 2.3, 10, 48 |
+
+Saving now holds the run up for 19% of its time, where 3% are wanted. Part of the gain is only that fewer slices were sent in these 150 s, so a longer run must show that the cycle keeps up.
+
+**The last machine now sets the pace.** Ranks 32 and 27 lost 43 to 48% of their time to their hosts through both runs, and a delivery took them 3.0 to 3.8 times as long as the median machine. In the second run they were last in 72% of the intervals.
+Neither run moved a shard off them. The mean machine computed for 11 core-ns an event, so all the rest is coordination.
+
+What stands in the way, in the order of its cost:
+
+1. **No shard leaves a robbed machine in time.** A move is still a save, a build and a replay on all machines. The slowest machine computed for 67 s, and the mean one for 20.
+2. **The exchange has a tail of its own.** The run took 54 s more than the slowest machine's computing and the saves together. In each interval another machine may be late, and frames cross two relays that may be robbed or busy with copies.
+3. **The brief checkpoint** is 210 MB for each machine, mostly pending input, and crosses the slowest path in every save.

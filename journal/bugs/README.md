@@ -16,9 +16,10 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 15 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 214 |
 | [Reading results](#reading-results) | 1 | 44 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 12 | 103 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 112 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -442,6 +443,24 @@ Older files say *host* both for a machine and for an application of the library.
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
 
+## Not yet sorted
+
+- [1580](1580-equal-machines-keep-uneven-shares.md) equal machines keep uneven shares
+- [1660](1660-a-nestml-function-that-branches.md) a NESTML equation that called a function with an `if` read freed memory
+- [1700](1700-weight-recorder-beside-many-samples.md) a `weight_recorder` beside a large recorder ended the run
+- [1701](1701-a-script-took-a-transmitter-for-a-neuron.md) a script took a `volume_transmitter` for a neuron
+- [1702](1702-held-steps-missed-a-scheduled-baseline.md) held steps missed a baseline that a schedule set
+- [1720](1720-a-start-leaves-out-the-saved-state.md) a start made spares of machines that held the saved state
+- [1721](1721-a-spare-keeps-the-users-word.md) a spare kept the user's word for a later eviction
+- [1722](1722-gather-leaves-kept-checkpoints-behind.md) `gather` left kept checkpoints behind
+- [1760](1760-a-lower-bound-taken-for-the-upper.md) a NESTML rule's lower bound was taken for its upper one
+- [1761](1761-a-targets-trace-read-after-its-change.md) a NESTML rule that read the target's trace after raising it gave other weights than NESTML
+- [1762](1762-integers-divided-in-an-equation.md) a quotient of integers lost its fraction in a NESTML equation
+- [1763](1763-and-bound-no-tighter-than-or.md) in NESTML, `a or b and c` was read as `(a or b) and c`
+- [1764](1764-a-unit-beside-a-plain-number.md) in NESTML, a value in s or nA that met a plain number was 1,000 times too small
+- [1765](1765-input-to-a-neuron-without-a-port.md) a NESTML neuron without a port dropped its input without a word
+- [1766](1766-a-weight-crossed-zero-onto-a-parrot.md) a NESTML rule's weight onto a parrot crossed 0 without stopping the run
+
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
@@ -710,16 +729,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Replaced machines and backups
 
-- [925](925-lost-folder-needs-a-new-secret.md) **Open:** a lost folder needs a new secret, though no machine was replaced
-- [1053](1053-lost-folder-after-broken-starts-dismisses.md) **Open:** after two broken starts, a lost folder dismisses the only good disk
-- [1056](1056-library-counts-against-a-tried-backup.md) **Open:** the library counts the disks against a tried backup's epoch
-- [1135](1135-a-trials-own-options-survive.md) **Open:** a restored machine can still keep the trial's `--timeout`
 - [1177](1177-a-new-disk-waits-for-machines-that-refused.md) **Open:** a new disk waits for machines that have refused the command
-- [1254](1254-a-pause-ends-a-start-with-a-new-list.md) **Open:** a short pause ends a start with a new list of machines
-- [1255](1255-a-late-trial-ends-the-waiting-machines.md) **Open:** a backup that was tried while the run went on ends the machines that wait
-- [1293](1293-a-killed-latecomer-takes-a-trials-options.md) **Open:** a latecomer that is killed and resumed takes a gathered trial's options
-- [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) **Open:** a machine that is killed and resumed within a start bars a gathered folder
-- [1312](1312-an-emptied-dev-shm-asks-for-a-new-secret.md) **Open:** an emptied `/dev/shm` counts as a reboot
 - [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
@@ -772,6 +782,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [889](889-lost-mark-spares-the-new-secret.md) a lost mark spared the new secret
 - [900](900-library-takes-two-replaced-machines-back.md) in the library, two replaced machines go on without a new secret
 - [901](901-library-takes-a-backup-for-the-disk.md) the library took a backup from the last epoch for the disk itself
+- [925](925-lost-folder-needs-a-new-secret.md) a lost folder needs a new secret, though no machine was replaced
 - [950](950-stale-memory-of-a-meeting.md) a stale memory let a replaced machine take the run back
 - [951](951-crash-while-a-lost-folder-is-refilled.md) a crash while a lost folder is refilled needs a new secret
 - [952](952-backup-tried-last-sets-the-options.md) one disk from a backup that was tried last sets all options
@@ -780,8 +791,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [1050](1050-tried-backup-blocks-a-branch.md) one disk from a tried backup blocked `branch`
 - [1051](1051-tried-backup-still-ends-the-run-early.md) a tried backup still ended the run early
 - [1052](1052-printed-resume-of-a-branch-is-refused.md) the `resume` that a set-up branch printed was refused
+- [1053](1053-lost-folder-after-broken-starts-dismisses.md) after two broken starts, a lost folder dismisses the only good disk
 - [1054](1054-crash-between-two-notes-needs-a-new-secret.md) a crash between two folders' notes needed a new secret
 - [1055](1055-restored-machine-keeps-the-trials-timeout.md) a restored machine kept the trial's `--timeout`
+- [1056](1056-library-counts-against-a-tried-backup.md) the library counts the disks against a tried backup's epoch
 - [1057](1057-failed-read-lets-an-evicted-machine-branch.md) one failed read let an evicted machine branch from its old step
 - [1058](1058-printed-resume-branches-at-a-backups-step.md) the printed `resume` began a branch at a backup's step
 - [1080](1080-another-path-forgets-the-barred-secret.md) another path forgot the barred secret
@@ -794,6 +807,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1132](1132-a-copied-folder-leaves-no-bar.md) a folder that was copied before the new secret leaves no bar that applies
 - [1133](1133-a-late-machine-passes-its-own-bar.md) a machine that joined waiting old machines passed its own bar
 - [1134](1134-a-folder-gathered-on-the-second-machine.md) a folder that was gathered on the second machine was not heard
+- [1135](1135-a-trials-own-options-survive.md) a restored machine can still keep the trial's `--timeout`
 - [1136](1136-a-former-members-drill-bars-the-run.md) a drill with a former member's folder barred the live run
 - [1140](1140-a-folder-gathered-on-a-new-disk-is-not-heard.md) a folder that is gathered on a new disk is not heard
 - [1142](1142-another-order-branches-at-a-backups-step.md) with the machines in another order, a shared branch begins at a backup's step
@@ -804,10 +818,15 @@ Older files say *host* both for a machine and for an application of the library.
 - [1250](1250-a-late-new-disk-keeps-a-trials-options.md) a new disk that joined a waiting run kept the options of a gathered trial
 - [1251](1251-a-shared-new-disk-takes-nothing-in.md) a new disk that two machines share took no gathered folder in
 - [1252](1252-a-refused-duration-stays-on-a-new-disk.md) a refused duration stayed on a new disk with a gathered folder
+- [1254](1254-a-pause-ends-a-start-with-a-new-list.md) a short pause ends a start with a new list of machines
+- [1255](1255-a-late-trial-ends-the-waiting-machines.md) a backup that was tried while the run went on ends the machines that wait
 - [1256](1256-run-resume-ignores-a-gathered-folder-without-run-json.md) `run --resume` ignored a gathered folder whose `run.json` was damaged
 - [1292](1292-a-shared-new-disk-meets-bug-1255.md) a trial on a shared new disk ends the machines that wait
+- [1293](1293-a-killed-latecomer-takes-a-trials-options.md) a latecomer that is killed and resumed takes a gathered trial's options
+- [1294](1294-a-kill-in-the-start-bars-a-gathered-folder.md) a machine that is killed and resumed within a start bars a gathered folder
 - [1295](1295-mpi-takes-replaced-disks-back.md) under MPI, nothing guards against replaced machines
 - [1296](1296-both-halves-go-on.md) both halves of a list go on with their printed commands
+- [1312](1312-an-emptied-dev-shm-asks-for-a-new-secret.md) an emptied `/dev/shm` counts as a reboot
 - [1380](1380-sleeper-removes-an-adopted-save.md) a woken recovery removes a save that its successor has reported
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch

@@ -48,7 +48,8 @@ def test_a_subfolder_that_cannot_be_listed_is_passed_over(lab, name):
 
 def test_each_machine_of_a_shared_folder_keeps_its_own_options(lab):
     cluster = Cluster(lab, 2, shared_folder=True)
-    runs = [cluster.run(each, "--threads", 2, "--workers", 1 + each) for each in cluster.all]
+    # With equal workers, rank 0 has a thread more than rank 1, and a save adds one to either for a moment.
+    runs = [cluster.run(each, "--threads", 5, "--workers", 1 + 4 * each) for each in cluster.all]
     assert ends(runs) == [0, 0]
     runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
     runs[0].when_saved_again()
