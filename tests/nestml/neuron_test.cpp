@@ -124,6 +124,13 @@ TEST(Nestml, AQuotientOfIntegersKeepsItsFractionInAnEquation) {
   EXPECT_EQ(neuron["k__X__s"], 1.5);
 }
 
+TEST(Nestml, AVariableInAListIsNoUnit) {
+  Neuron neuron(
+      with_equations("x real = 0\n  b, g real = 3\n  recordable K real = 5", "x' = 1 mV * g + 1 mV * K"));
+  neuron.run(10);
+  EXPECT_NEAR(neuron["x"], 8, 1e-14);
+}
+
 TEST(Nestml, OtherEquationsKeepTheirBoundOrFail) {
   Neuron logistic(with_equations("x real = 0.01", "x' = 40 * x * (1 - x) / tau"));
   logistic.run(3);
@@ -185,6 +192,9 @@ TEST(Nestml, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"waiting -= 1", "waiting = V_m(t - 1 ms)", "delayed variables"},
       {"waiting -= 1", "waiting = waiting ^ 2", "41:31: the bit operator '^'"},
       {"waiting -= 1", "waiting = waitin", "41:23: 'waitin' is not declared"},
+      {"V_m >= V_th", "V >= V_th", "'V' is not declared"},
+      {"    update:", "     update:", "39:6: this line is indented into the output block"},
+      {"I_ex' =", "kernel k = delta(t - 1 ms)\n        I_ex' = convolve(k, spikes) +", "must be delta(t)"},
       {"waiting -= 1", "tau_m = 1 ms", "'tau_m' is no variable of the state"},
       {"waiting -= 1", "V_m += I_e", "41:17: the units here have different dimensions"},
       {"waiting -= 1", "waiting = exp(tau_m * 1 Hz)", "cancel but for a factor of 1e-3"},

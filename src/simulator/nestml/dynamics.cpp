@@ -88,7 +88,11 @@ std::size_t Dynamics::add_convolution_variable(const std::string& name, const st
 
 // With z_k' = r z_k + z_(k+1), a jump of z_k by k! c gives z_0 the term c t^k exp(r t).
 Dynamics::Convolution Dynamics::convolve_function(const Equation& kernel, const std::string& port) {
-  if (kernel.value.kind == Kind::call && kernel.value.name == "delta") return {.is_impulse = true};
+  if (const Expression& call = kernel.value; call.kind == Kind::call && call.name == "delta") {
+    require_arguments(call, 1);
+    if (call.operands[0].name != "t") refuse(call.place, "here this must be delta(t)");
+    return {.is_impulse = true};
+  }
   const Value value = interpreter_.value_of_kernel(kernel);
   const auto sum = as_exponential_sum(graph_, value.node, time_);
   if (!sum) {

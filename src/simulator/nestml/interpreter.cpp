@@ -181,7 +181,10 @@ Value Interpreter::value_of_name(const Expression& name) {
   if (std::ranges::count(model_.ports, name.name, &InputPort::name) > 0)
     refuse(name.place, "the port '{}' cannot be read here", name.name);
   if (name.name == "t") refuse(name.place, "the time 't' cannot be read here");
-  if (const std::optional<Unit> unit = Unit::named(name.name)) return {one, {Kind::real, *unit}};
+  // Up to NESTML 8, a unit may stand alone. But a lone V, g or C is a variable that was never declared.
+  if (const std::optional<Unit> unit = Unit::named(name.name);
+      unit && (name.name.size() > 1 || name.name == "s"))
+    return {one, {Kind::real, *unit}};
   refuse(name.place, "'{}' is not declared, or not yet", name.name);
 }
 

@@ -39,12 +39,15 @@ Digest digest_of_lines(Lines lines) {
   return digest;
 }
 
-/// Whatever begins a line, or stands before a type.
+/// Whatever begins a line, alone or in a list, or stands before a type.
 std::set<std::string_view> declared_names(Lines lines) {
   std::set<std::string_view> names;
   for (const Line& line : lines) {
     const std::string_view first = line.tokens[0].text;
-    names.insert(first);
+    for (std::size_t i = first == "recordable" ? 1 : 0; i < line.tokens.size(); i += 2) {
+      names.insert(line.tokens[i].text);
+      if (i + 1 == line.tokens.size() || line.tokens[i + 1].text != ",") break;
+    }
     for (std::size_t i = 1; i + 1 < line.tokens.size(); ++i) {
       const std::string_view before = line.tokens[i - 1].text;
       if (before == "inline" || before == "kernel" ||
@@ -94,7 +97,7 @@ class ModelParser {
     if (kind == "onCondition") return model_.on_condition.push_back(read_handler(head, lines));
     if (kind == "update") return append(model_.update, body_of(head, lines, 0));
     head.expect(":");
-    if (kind == "output") return read_output(lines.size() == 1 ? head : LineParser(lines[1], declared_));
+    if (kind == "output") return read_output(head, lines.subspan(1));
     head.expect_end();
     auto* variables = kind == "state"        ? &model_.state
                       : kind == "parameters" ? &model_.parameters
@@ -112,7 +115,12 @@ class ModelParser {
     }
   }
 
-  static void read_output(LineParser line) {
+  void read_output(const LineParser& head, Lines below) const {
+    const std::size_t own = head.is_over() && !below.empty() ? 1 : 0;
+    if (below.size() > own)
+      refuse(below[own].tokens[0].place,
+             "this line is indented into the output block; are tabs and spaces mixed?");
+    LineParser line = own == 0 ? head : LineParser(below[0], declared_);
     if (line.peek().text == "continuous") refuse(line.peek().place, "continuous output is not supported");
     line.expect("spike");
   }
