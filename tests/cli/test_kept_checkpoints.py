@@ -1,10 +1,13 @@
 """Branches from checkpoints that a run has kept, and from a run that is going on."""
 
+import os
 import shutil
 
 import pytest
 from cluster import Cluster, kill_all
+from gates import Gates, needs_gates
 from lab import ENDLESS, MODEL
+from sweep import arm
 
 
 def check_branch(lab, origin, step, *options):
@@ -91,3 +94,46 @@ def test_a_kept_step_of_a_live_cluster_outlasts_a_lost_disk(lab):
     assert lab.report("branch0")["first_step"] == 1500
     lab.check("branch0")
     runs[0].when_saved_again()
+
+
+@pytest.mark.parametrize("trouble", ["may evict", "damaged", "no command"])
+def test_the_origins_later_steps_do_not_bar_a_kept_one(lab, trouble):
+    options = ("--evict-after", 60) if trouble == "may evict" else ()
+    origin = Cluster(lab, 3).run_until(90, "--keep-every", 30, *options)
+    if trouble == "damaged":
+        for manifest in (lab.path / "disk1").glob("run.json*"):
+            manifest.write_text("damaged")
+    branch = Cluster(lab, 3)
+    branch.folders = [f"branch{each}" for each in branch.all]
+
+    def start(machine):
+        if trouble == "no command" and machine == 1:
+            return branch.resume(machine)
+        places = (origin.folders[machine], "--out", branch.folders[machine], *branch.host_options(machine))
+        return branch.start(machine, "branch", *places, "--from-step", 300)
+
+    assert [each.end() for each in [*map(start, branch.all)]] == [0] * 3
+    assert lab.report("branch0")["first_step"] == 300
+    lab.check("branch0")
+
+
+@needs_gates
+def test_a_step_may_be_removed_while_it_is_being_kept(lab, monkeypatch):
+    with Gates(lab, monkeypatch).closed("sync", "kept/step0000000300") as when_held:
+        run = lab.start("run", MODEL, "--out", "run", "--duration", 90, "--keep-every", 30)
+        when_held()
+        shutil.rmtree(lab.path / "run/checkpoints/kept")
+    assert run.end() == 0
+    assert lab.status()["kept_steps"] == [600, 900]
+    check_branch(lab, "run", 600)
+
+
+@needs_gates
+def test_a_failed_listing_costs_no_kept_step(lab):
+    words = ("run", MODEL, "--out", "run", "--duration", 90, "--keep-every", 30, "--checkpoint-every", 15)
+    fault = arm(lab.path / "fault", lab.path, "list run/checkpoints/step0000000300-*")
+    if lab.call(*words, expect=None, env=os.environ | fault).returncode != 0:
+        lab.call(*words, "--resume")
+    assert (lab.path / "fault/failed").exists()
+    assert lab.status()["kept_steps"] == [300, 600, 900]
+    check_branch(lab, "run", 300)

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
+#include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "spikemux/kept_checkpoints.hpp"
 
@@ -24,7 +26,22 @@ void link_or_copy(Disk& disk, const Path& from, const Path& to, const std::strin
   copy_and_verify(source, copy);
   copy.replace();
 } catch (const Damage& damage) {
+  damage.throw_if_unread();
   if (!has_vanished(disk, from) && damage.file != from) throw;
+}
+
+/// By the folders that hold them, relative to the run's. One that cannot be listed is an error unless the
+/// other has parts, since the run may be living with a broken one.
+std::map<Path, std::vector<PartName>> parts_of(Disk& disk, const Path& run_folder, const NeededState& state) {
+  NotingDisk noting(disk);
+  std::map<Path, std::vector<PartName>> found;
+  for (const Path& states : states_and_copies_in({}, state.kind)) {
+    const Path place = states / state.id.name();
+    if (auto parts = parse_all<PartName>(list_unless_broken(noting, run_folder / place)); !parts.empty())
+      found[place] = std::move(parts);
+  }
+  if (found.empty()) noting.require_no_failure();
+  return found;
 }
 
 }  // namespace
@@ -38,15 +55,16 @@ bool is_kept_step(const RunOptions& options, Step step) {
 void keep_state(Disk& disk, const Path& run_folder, Step step, const NeededState& state,
                 const std::string& tag) {
   const Path kept = kept_folder(run_folder, step);
-  for (const Path& states : states_and_copies_in({}, state.kind)) {
-    const Path place = states / state.id.name();
-    const auto parts = parse_all<PartName>(list_unless_broken(disk, run_folder / place));
-    if (parts.empty()) continue;
+  for (const auto& [place, parts] : parts_of(disk, run_folder, state)) {
     disk.make_folder(kept / place);
-    for (const PartName& part : parts)
-      link_or_copy(disk, run_folder / place / part.name(), kept / place / part.name(), tag);
-    for (Path each = place; !each.empty(); each = each.parent_path()) disk.sync_folder(kept / each);
-    for (const Path& each : {kept, kept.parent_path(), checkpoints_in(run_folder)}) disk.sync_folder(each);
+    try {
+      for (const PartName& part : parts)
+        link_or_copy(disk, run_folder / place / part.name(), kept / place / part.name(), tag);
+      for (Path each = place; !each.empty(); each = each.parent_path()) disk.sync_folder(kept / each);
+      for (const Path& each : {kept, kept.parent_path(), checkpoints_in(run_folder)}) disk.sync_folder(each);
+    } catch (const DiskError&) {
+      if (disk.is_folder(kept / place)) throw;  // Otherwise the user is removing it, as they may.
+    }
   }
 }
 

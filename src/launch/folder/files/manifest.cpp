@@ -37,6 +37,7 @@ Json json_of(const Manifest& manifest) {
                       {"digest", hex(origin->model)},
                       {"changes", hex(origin->changes)}};
     if (!manifest.knows_origins_path) json["origin"]["fetched"] = true;
+    if (manifest.begins_at_kept_step) json["origin"]["kept"] = true;
   }
   if (manifest.has_changes()) {
     json["needs"] = Json::array({"changes"});
@@ -107,6 +108,7 @@ Manifest manifest_from(std::string_view text) try {
     manifest.origin = {path_from(origin->at("folder")), origin->at("step"), from_hex(origin->at("digest")),
                        digest_under("changes", *origin).value_or(0)};
     manifest.knows_origins_path = !origin->value("fetched", false);
+    manifest.begins_at_kept_step = origin->value("kept", false);
   }
   manifest.restarts = digest_under("restarts", json);
   if (const auto place = json.find("origins_place"); place != json.end())

@@ -58,6 +58,14 @@ Step step_reached_in(const Path& folder) try {
   return 0;
 }
 
+/// For an origin whose run.json or model is damaged.
+bool names_kept_step(const Request& request) try {
+  return request.from_step &&
+         make_system_disk()->is_folder(kept_folder(request.origin.value(), *request.from_step));
+} catch (const Error&) {
+  return false;
+}
+
 Manifest intact_manifest(const Path& folder) {
   std::string damage;
   try {
@@ -211,13 +219,14 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     point->ambiguous_gains_ = conversion::doubtful_gains(folder, judged, point->model());
     point->ambiguous_gains_.insert(judged.scripts_gains.begin(), judged.scripts_gains.end());
     point->doubt_ = doubt_about_duration(folder, manifest);
-    if (!point->find_kept_step(request.from_step, members, is_live))
-      point->find_last_step(request, members, reservation);
+    point->is_kept_step_ = point->find_kept_step(request.from_step, members, is_live);
+    if (!point->is_kept_step_) point->find_last_step(request, members, reservation);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
-  if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
-  return point;
+  if (point || names_kept_step(request)) return point;
+  if (const Step reached = step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
+  return nullptr;
 }
 
 bool BranchPoint::find_kept_step(std::optional<Step> step, Rank members, bool is_live) {
@@ -400,6 +409,7 @@ void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accept
     (is_scripts ? branch.scripts_gains : branch.doubtful_gains).insert(at);
   }
   branch.origin = origin_;
+  branch.begins_at_kept_step = is_kept_step_;
   branch.origins_run = manifest_.run;
   if (!origin_) return;
   if (manifest_.has_changes()) {

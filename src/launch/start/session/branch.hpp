@@ -56,6 +56,7 @@ class BranchPoint {
   Manifest manifest_;
   StoredModel stored_;
   std::optional<Origin> origin_;
+  bool is_kept_step_ = false;
   std::string doubt_;  ///< About the duration that the origin passes on.
   std::set<std::size_t> ambiguous_gains_;
 };

@@ -60,11 +60,14 @@ void Gathering::refuse_if_all_are_new() const {
 // one, since a shared folder keeps only one choice, and cannot tell whose. But an origin that has gone on
 // since has done so on every disk.
 void Gathering::refuse_old_origin(const Manifest& branch) const {
+  const Step first = branch.origin.value().step;
   std::vector<OriginState> origins;
   for (const FolderState& folder : folders_) {
+    // An outdated disk does not know that the step was kept, so any member's word counts.
+    const std::optional<Manifest>& held = folder.manifest;
+    if (held && held->begins_at_kept_step && held->origin.value().step == first) return;
     if (folder.origin.run == 0 || folder.origin.run == branch.origins_run) origins.push_back(folder.origin);
   }
-  const Step first = branch.origin.value().step;
   const bool may_be_from_a_backup = std::ranges::any_of(origins, [&](const OriginState& each) {
     return each.lacks_command || (each.saved && each.saved <= first);
   });
