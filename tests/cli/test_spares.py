@@ -2,9 +2,11 @@
 
 import re
 import shutil
+import time
 
 import pytest
 from cluster import Cluster, as_printed, kill_all
+from gates import Gates, needs_gates
 from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import EVICT
@@ -133,6 +135,45 @@ def test_a_spare_does_not_keep_the_users_word_for_later(lab):
     assert not records_in(lab.path)
     (lab.path / "unmounted").rename(record)
     when_taken_in(runs[2], 200)
+
+
+def test_a_returned_spare_does_not_leave_the_run_with_one_disk(lab):
+    cluster = Cluster(lab, 3)
+    cluster.folders = ["run", "other", "run"]
+    runs = begin(cluster, 1)
+    kill_all([runs[0]])
+    when_taken_in(runs[2], 0)
+    runs[0] = cluster.resume(0)
+    runs[0].when_logged(WAITS)
+    kill_all([runs[1]])
+    until(lambda: "taking in" in runs[0].log or "all share one folder" in runs[2].log)
+    assert "taking in" not in runs[0].log
+
+
+def test_nor_does_the_choice_of_spares_at_a_start(lab):
+    cluster = Cluster(lab, 3)
+    cluster.folders = ["run", "run", "other"]
+    cluster.run_until(20, "--spares", 1, *EVICT)
+    shutil.rmtree(lab.path / "run")
+    cluster.resume_until(40)
+    assert lab.report()["first_step"] == 200
+
+
+@needs_gates
+def test_no_machine_is_taken_in_after_the_last_save(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 3).run_until(20, *EVICT), Gates(lab, monkeypatch)
+    with gates.closed("write", "report.json") as is_reporting:
+        with gates.closed("sync", "disk1/checkpoints/step00000003") as is_saving:
+            runs = resume_all(cluster, "--duration", 40, "--checkpoint-every", 15)
+            is_saving()
+            kill_all([runs[1]])
+        with gates.closed("sync", "/step0000000400-parts2") as is_saving:
+            is_saving()
+            runs[1] = cluster.resume(1)
+            runs[1].when_logged(WAITS)
+        is_reporting()
+        time.sleep(1)  # for the launchers to see the save
+    assert not any(ends(runs)) and "taking in" not in runs[0].log
 
 
 @pytest.mark.parametrize(

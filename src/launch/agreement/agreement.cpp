@@ -85,7 +85,7 @@ void Agreement::turn() {
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   find_disk_mates();
-  if (ranks_.saved != saved && saved != 0) take_machines_in();
+  if (ranks_.saved != saved && saved != 0 && !ranks_.are_ending) take_machines_in();
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
@@ -135,6 +135,8 @@ void Agreement::take_machines_in() {
 
 /// A command that differs from the run's is refused now, and not when the machine is needed.
 void Agreement::wait_outside(const MemberState& state) {
+  own_.had_other_disks =
+      state.had_other_disks;  // Those that came earlier cannot know whose disk this one shares.
   if (own_.waits_outside || state.terms.value().body.empty()) return;
   if (callbacks_.check) callbacks_.check(*state.terms);
   own_.waits_outside = has_waited_outside_ = true;
@@ -334,7 +336,7 @@ void Agreement::lead_or_follow(bool is_tick) {
 
 Eviction::Roll Agreement::call_roll() {
   Eviction::Roll roll;
-  roll.outside = outside();
+  for (const Machine machine : outside()) roll.outside.emplace(machine, &states_.at(machine));
   MachineSet silent;
   for (const Machine machine : united(own_.history.ran.machines, own_.history.latest().machines)) {
     if (is_present(machine)) {
@@ -362,6 +364,13 @@ void Agreement::draft_terms(const States& present) {
   }
   own_.begun = own_.attended;
   own_.run = terms.run;
+  // The machines that work need a second disk, if there is one.
+  const auto is_mate = [&](Machine each) { return each == self_ || callbacks_.shares_disk(each); };
+  if (!terms.spares.empty() &&
+      std::ranges::all_of(without(all_machines(machine_count_), terms.spares), is_mate)) {
+    if (const auto apart = std::ranges::find_if_not(terms.spares, is_mate); apart != terms.spares.end())
+      terms.spares.erase(apart);
+  }
   if (!terms.spares.empty()) {
     enter({.ran = {1, without(all_machines(machine_count_), terms.spares)}});
     own_.takes_machines_in = true;

@@ -1,6 +1,7 @@
 #include "launch/agreement/eviction.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace spikemux::launch {
@@ -140,7 +141,8 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const R
     has_simulated |= entry->second->has_simulated;
   }
   const bool keeps_all = std::ranges::includes(next.machines, history.ran.machines);
-  next.machines = filled(next.machines, roll.outside, places_);
+  const auto outside = std::views::keys(roll.outside);
+  next.machines = filled(next.machines, {outside.begin(), outside.end()}, places_);
   History proposal{history.ran, {std::move(next)}};
   if (!can_all_follow(proposal, present) || !(keeps_all || history.can_do_with(heard)))
     return {.obstacle = Obstacle::too_few};
@@ -153,7 +155,9 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const R
   const auto has_them_all = [&](const auto& entry) {
     return std::ranges::includes(entry.second->disk_mates, proposal.latest().machines);
   };
-  if (!keeps_all && std::ranges::any_of(present, has_them_all)) return {.obstacle = Obstacle::one_folder};
+  if (!keeps_all &&
+      (std::ranges::any_of(present, has_them_all) || std::ranges::any_of(roll.outside, has_them_all)))
+    return {.obstacle = Obstacle::one_folder};
   return {std::move(proposal)};
 }
 

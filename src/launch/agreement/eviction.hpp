@@ -26,7 +26,7 @@ class Eviction {
     States present;
     MachineSet reading;  ///< They answer, but have only begun to check their command.
     MachineSet late;     ///< They count as present, but have missed the last calls.
-    MachineSet outside;  ///< They wait for a place.
+    States outside;      ///< They wait for a place.
   };
 
   /// Keeps `own` by reference. `limits` must have an `evict_after`.

@@ -44,6 +44,7 @@ struct RankHealth {
   Epoch started = 0;             ///< The newest in which they have loaded their state too.
   bool had_other_disks = false;  ///< Not all machines shared this one's folder then.
   Step saved = 0;
+  bool are_ending = false;      ///< That is the last step, or they have been asked to stop.
   std::uint64_t intervals = 0;  ///< It rises while they simulate.
   bool are_working = true;      ///< None is paused.
   bool are_starved = false;     ///< One is silent, but only waits for a core.

@@ -88,6 +88,7 @@ RankWatch AgreementProcess::watch_ranks() const {
 RankHealth AgreementProcess::look(RankWatch& watch) const {
   RankHealth ranks = watch.look(std::chrono::steady_clock::now());
   ranks.are_starved = std::ranges::any_of(notes, &RankNotes::is_starved);
+  ranks.are_ending = ranks.saved >= job.model.last_step || highest_in(notes, &RankNotes::stop) != Stop::none;
   return ranks;
 }
 
