@@ -10,7 +10,16 @@ from gates import Gates, needs_gates
 from lab import ENDLESS, until
 from test_identity import ends
 from test_old_disks import EVICT
-from witnesses import LOST_STEPS, MISSING_DISKS, NEW_WITNESS, lose_records, records_in, resume_all
+from witnesses import (
+    LOST_STEPS,
+    MISSING_DISKS,
+    NEW_WITNESS,
+    crash_after_saves,
+    expect_kept_steps,
+    lose_records,
+    records_in,
+    resume_all,
+)
 
 WAITS = "waits for a place"
 
@@ -157,6 +166,19 @@ def test_nor_does_the_choice_of_spares_at_a_start(lab):
     shutil.rmtree(lab.path / "run")
     cluster.resume_until(40)
     assert lab.report()["first_step"] == 200
+
+
+def test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing(lab):
+    cluster = Cluster(lab, 3)
+    runs = begin(cluster, 1)
+    saved = crash_after_saves(runs)
+    for folder in cluster.folders[:2]:
+        shutil.rmtree(lab.path / folder)
+    runs = resume_all(cluster, "--duration", 20)
+    expect_kept_steps(runs[:2], saved)
+    runs[2].stop()
+    cluster.resume_until(20, LOST_STEPS)
+    lab.check()
 
 
 @needs_gates

@@ -59,6 +59,8 @@ class Session {
 
  private:
   void appoint_deputy();
+  /// Once `run` goes on without this machine.
+  void stay_outside(const Manifest& run);
   FolderLock::Patience patience() const;
   sim::Model load_requested_model(Request& request, const Options& defaults);
   void check_new_run();

@@ -101,7 +101,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
       return ending;
     }
     startup.wait_for_terms([&](const Path& origin) { return survey_origin(origin, group_.members); },
-                           [&] { note_recovery(); });
+                           std::bind_front(&Session::stay_outside, this));
     lock_probe_.reset();
     take_terms(startup);
   } catch (const InputError& error) {
@@ -111,6 +111,18 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   state_ = startup.state();
   status_->publish(State::building);
   return {};
+}
+
+// If only this folder is left, it looks like a run that has not begun. The key then leads to the witness.
+void Session::stay_outside(const Manifest& run) {
+  note_recovery();
+  if (!damage_.empty() || stored_->run != 0) return;
+  lock_->exclusively([&] {
+    std::optional<Manifest> held = readable_manifest(job_.folder);
+    if (!held || held->run != 0) return;
+    held->witness_key = run.witness_key != 0 ? run.witness_key : run.run;
+    write_manifest(job_.folder, *held, *disk_);
+  });
 }
 
 FolderState Session::survey_folder() {

@@ -64,17 +64,29 @@ Path Startup::origin_of_others() const {
   return {};
 }
 
+std::optional<Manifest> Startup::run_of_others() const {
+  for (const auto& [member, theirs] : agreement_.states()) {
+    if (theirs.terms && !theirs.terms->body.empty()) return RunTerms::of(*theirs.terms).manifest;
+  }
+  return {};
+}
+
 void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
-                             const std::function<void()>& on_left_out) {
+                             const std::function<void(const Manifest& run)>& on_left_out) {
   FolderState own = FolderState::of(state());
-  while (!state().terms) {
+  for (bool is_left_out = false; !state().terms;) {
     const bool asks = own.origin.lacks_command && own.origin.folder.empty();
     if (const Path origin = asks ? origin_of_others() : Path(); !origin.empty()) {
       while_busy([&] { own.origin = survey(origin); });
       own.origin.lacks_command = true;
       agreement_.set_folder_state(own.encode());
     }
-    if (state().waits_outside) on_left_out();
+    if (state().waits_outside && !is_left_out) {
+      if (const std::optional<Manifest> run = run_of_others()) {
+        is_left_out = true;
+        on_left_out(*run);  // Nobody waits for this member meanwhile.
+      }
+    }
     // It was allowed to start so much later.
     if (state().missing_are_reading && !state().waits_outside)
       limit_loading(scheduler_->now() - began_ - timeout_);

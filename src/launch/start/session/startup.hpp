@@ -35,9 +35,9 @@ class Startup {
   /// False if no other member is heard of within `limit`.
   bool hears_from_another(Duration limit);
   /// Calls `survey` if this member lacks the path of a branch's origin, and another tells it. Calls
-  /// `on_left_out` while the run goes on without this member.
+  /// `on_left_out` once if the run goes on without this member.
   void wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
-                      const std::function<void()>& on_left_out);
+                      const std::function<void(const Manifest& run)>& on_left_out);
   /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
   /// soon as the terms are there.
   Launchers launchers() const;
@@ -56,6 +56,7 @@ class Startup {
  private:
   Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder);
   Path origin_of_others() const;
+  std::optional<Manifest> run_of_others() const;
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
   bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
   std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
