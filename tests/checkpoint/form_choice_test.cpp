@@ -175,6 +175,32 @@ TEST_F(Forms, KeepTheReplayAndTheRoomBoundedWithLinksThatAreSentApart) {
   }
 }
 
+TEST_F(Forms, AreNotWholeOnANetworkThatIsTooSlowEvenForALink) {
+  host.is_sliced = true;
+  policy = {};
+  begin(400);
+  // A slice takes a second to copy, which no save that it is sent apart from will show.
+  for (int save = 0; save < 100; ++save) {
+    if (choice->sending()) {
+      choice->on_link_sent(1s * std::popcount(choice->sending()->links.back().slices));
+      log = checkpoint::SpikeLog(context.placement, 0, step);
+    }
+    choice->on_simulated(9s);
+    ASSERT_EQ(choice->choose(step += 9, log, false, false, 0), brief) << save;
+    const Duration copying = 1s * std::popcount(choice->chosen_slices());
+    choice->on_saved(copying);
+    choice->on_link_stored(copying);
+    if (choice->chosen_slices() != 0) log = checkpoint::SpikeLog(context.placement, 0, step);
+    choice->on_simulated(save < 3 ? 0s : 40s);
+  }
+}
+
+TEST(SaveTimes, ALongerRecoveryAllowsALongerReplayOnAnyNumberOfMachines) {
+  const CheckpointPolicy years{.longest_recovery = 300'000'000s};
+  for (const Machine machines : {2, 40, 64, 256, 2560})
+    EXPECT_GT(longest_replay_on(years, machines, {}), years.longest_recovery / 2) << machines;
+}
+
 TEST_F(Forms, KeepFreshSlicesOnlyInSpareRoom) {
   host.is_sliced = true;
   begin(6400);

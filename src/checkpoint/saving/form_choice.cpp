@@ -285,6 +285,8 @@ void FormChoice::on_link_sent(Duration time) {
   stored_.extend(link.id, std::popcount(link.slices));
   dropped_slices_ = before + width - slices_in(stored_, sizes_);
   note_copying(time, width);
+  // No checkpoint's cost shows it, and a whole one would wait for its copy.
+  if (width >= 1) whole_cost_.add(last_copying_time_);
 }
 
 /// Beside the replay, a new disk fetches its own slices and its copy of another's.

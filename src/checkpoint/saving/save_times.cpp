@@ -29,7 +29,7 @@ Duration longest_replay_on(const CheckpointPolicy& policy, Machine machines, Dur
   const Duration left =
       std::max(least_replay, policy.longest_recovery - time_to_notice - build - longest_period(policy));
   // After an eviction, fewer machines replay what all have simulated. One of two is never evicted.
-  return machines > 2 ? left * (machines - 1) / machines : left;
+  return machines > 2 ? left - left / machines : left;
 }
 
 Duration quick_replay(Duration build, Duration unsaved) {
