@@ -115,3 +115,21 @@ def test_readings_go_on_after_a_fault(lab):
     until(lambda: "relay" in run.log and "% at bounds\n" in run.log, "the progress line")
     run.stop()
     assert "runaway" not in json.dumps(lab.report())
+
+
+def test_a_run_with_dopamine_counts_each_spike_once(lab):
+    types = '{ name = "rewarded", model = "stdp_dopamine_synapse", volume_transmitter = "reward" }'
+    (lab.path / "model.toml").write_text(f"""
+        simulation = {{ duration_ms = 1000 }}
+        synapse_type = [{types}]
+        population = [
+          {{ name = "state", size = 10, model = "iaf_psc_exp", params = {{ I_e = "uniform(400, 500)" }} }},
+          {{ name = "reward", size = 1, model = "volume_transmitter" }},
+        ]
+        projection = [
+          {{ source = "state", target = "state", rule = "all_to_all", synapse_type = "rewarded" }},
+        ]
+    """)
+    lab.call("run", "model.toml", "--out", "run", "--processes", 2)
+    wanted = float(rows_of(lab, "stats", "run", "--from", 500)[0]["rate_hz"])
+    assert wanted > 0 and lab.status()["rates"][0]["rate_hz"] == pytest.approx(wanted, rel=1e-5)

@@ -183,6 +183,7 @@ class Engine::Impl final : public Replayer {
     });
     workers_.run([&](Worker worker) { neurons_.offer_tiles(worker); });
     const Spike overflow = gather_spikes();
+    vitals_.count(fired_);
     if (all_reduce(communicator_, Channel::main, {overflow.step}, Reduction::max)[0] != 0) fail_on(overflow);
     extend_modulations(network_, communicator_, interval, fired_);
     fired.insert(fired.end(), fired_.begin(), fired_.end());
@@ -416,6 +417,7 @@ class Engine::Impl final : public Replayer {
     }
 
     const Spike overflow = gather_spikes();
+    vitals_.count(fired_);
     if (overflow.step != 0) {
       ballot.any |= overflow_vote;
       fired_.clear();
@@ -513,7 +515,6 @@ class Engine::Impl final : public Replayer {
       fired_.insert(fired_.end(), results.fired.begin(), results.fired.end());
       overflow = first_overflow(overflow, results.overflow);
     }
-    vitals_.count(fired_);
     return overflow;
   }
 
