@@ -180,7 +180,10 @@ bool IntervalLoop::advance() {
   } else {
     saver_->submit(cut_record());
   }
-  so_far_.result.checkpoint += scheduler_.now() - began;
+  RunResult& result = so_far_.result;
+  result.checkpoint += scheduler_.now() - began;
+  // The estimate goes by the pace between saves, which a link that is sent apart slows too.
+  result.saving_cost = std::max(result.saving_cost, result.checkpoint);
   return true;
 }
 

@@ -225,6 +225,25 @@ TEST_F(Running, SavesWhatItLearnsOftenOnASlowDiskAndSaysWhatThatCosts) {
   EXPECT_THAT(outcome.notices, testing::HasSubstr("saving takes about"));
 }
 
+TEST_F(Running, CountsAWaitForASaveAsItsCostThoughThePaceBeforeItWasSlow) {
+  using namespace std::chrono_literals;
+  const Step period = 5 * model.interval_steps;
+  policy = {When::periodic, period};
+  std::atomic<Step> reached = 0;
+  after_interval = [&](Communicator&, Step step) {
+    if (step <= period) scheduler.skip(100s);
+    reached = step;
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "rename" || !path.filename().string().starts_with("part0.state")) return;
+    while (reached < 2 * period) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(100ms);  // in which it begins to wait
+    scheduler.skip(20s);
+  };
+  const RunResult result = finish(1, 1, 2 * period + model.interval_steps).result;
+  EXPECT_GE(result.saving_cost, result.checkpoint);
+}
+
 TEST_F(Running, LearnsBesideASlowSaveUntilHalfAMinuteIsUnsaved) {
   using namespace std::chrono_literals;
   model.replays = true;
