@@ -1,9 +1,11 @@
 """A record that is large enough to be spread over the disks."""
 
+import resource
 import shutil
 
 import pytest
 from cluster import Cluster
+from lab import SANITIZED
 
 # 40 million spikes, of a byte each.
 MODEL = """[simulation]
@@ -46,3 +48,16 @@ def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(l
     assert not segments[2][0].exists()
     assert (lab.report()["first_step"], lab.report()["record_digest"]) == (1600, digest)
     assert lab.call("spikes", "run", "--neurons", 77).stdout == spikes
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer needs the address space")
+@pytest.mark.parametrize("limit", [(resource.RLIMIT_AS, 200 << 20), (resource.RLIMIT_STACK, 1 << 45)])
+def test_readers_do_without_threads_that_they_cannot_have(lab, limit):
+    kind, size = limit
+    if resource.getrlimit(kind)[1] != resource.RLIM_INFINITY:
+        pytest.skip("the limit is already set")
+    (lab.path / "busy.toml").write_text(MODEL)
+    lab.call("run", "busy.toml", "--out", "run", "--duration", 200, "--threads", 1)
+    limited = {"preexec_fn": lambda: resource.setrlimit(kind, (size, size))}
+    assert lab.call("spikes", "run", "--neurons", 77, **limited).stdout.count("\n") == 100
+    assert "5000000 spikes" in lab.call("compare", "run", "run", **limited).stdout

@@ -1,5 +1,7 @@
 #include "checkpoint/record/entry_stream.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
@@ -18,10 +20,20 @@ constexpr std::uint64_t most_kept_bytes = 16 << 20;
 constexpr std::size_t most_portions = 4096;
 constexpr std::size_t most_open_files = 16;
 
+/// A thread's stack and heap reserve about 70 MB, and a command may have four readers.
+constexpr std::uint64_t address_space_a_thread = 1 << 30;
+
+/// Login nodes often have many cores and a small `ulimit -v`.
+Worker affordable_threads() {
+  std::uint64_t count = CoreSet::for_new_threads().cores().size();
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0)
+    count = std::min<std::uint64_t>(count, limit.rlim_cur / address_space_a_thread);
+  return static_cast<Worker>(std::max<std::uint64_t>(count, 1));
+}
+
 }  // namespace
 
-BlockDecoders::BlockDecoders(unsigned threads)
-    : size_(std::max<Worker>(1, threads > 0 ? threads : CoreSet::for_new_threads().cores().size())) {}
+BlockDecoders::BlockDecoders(unsigned threads) : size_(threads > 0 ? threads : affordable_threads()) {}
 
 void BlockDecoders::keep_only(std::vector<bool> sources) {
   while (!sources.empty() && !sources.back()) sources.pop_back();
@@ -48,7 +60,12 @@ void BlockDecoders::run(std::size_t count, std::uint64_t bytes,
     for (std::size_t i = claimed++; i < count; i = claimed++) decode(i, worker);
   };
   if (size_ == 1 || count == 1 || bytes < least_shared_bytes) return work(0);
-  if (!pool_) pool_ = make_thread_pool(size_);
+  try {
+    if (!pool_) pool_ = make_thread_pool(size_);
+  } catch (const Error&) {  // The user may have no more threads, and one gives the same entries.
+    size_ = 1;
+    return work(0);
+  }
   pool_->run(work);
 }
 

@@ -20,7 +20,7 @@ struct OpenPiece {
 /// What the streams of one reader share.
 class BlockDecoders {
  public:
-  /// 0 for all cores.
+  /// 0 for all cores, as far as the address space allows.
   explicit BlockDecoders(unsigned threads);
 
   void keep_only(std::vector<bool> sources);
