@@ -189,7 +189,11 @@ class Runner {
     if (damages_ > max_damages_without_progress) {
       throw DiskError(fmt::format("the disk keeps spoiling files; the last: {}", damage.what()));
     }
-    observer_.on_notice(damage.what());
+    // An origin that goes on merges its segments.
+    const bool was_merged = options_.origin &&
+                            damage.file.parent_path() == record_in(options_.origin->folder) &&
+                            has_vanished(disk_, damage.file);
+    if (!was_merged) observer_.on_notice(damage.what());
     recovery_.distrusted.insert(damage.file);
     recovery_.distrusted.insert(damage.further.begin(), damage.further.end());
     communicator_.end_epoch();

@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from cluster import Cluster, kill_all
 from gates import Gates, needs_gates
-from lab import ENDLESS, MODEL
+from lab import ENDLESS, MODEL, send, until
 from sweep import arm
 
 
@@ -137,3 +138,19 @@ def test_a_failed_listing_costs_no_kept_step(lab):
     assert (lab.path / "fault/failed").exists()
     assert lab.status()["kept_steps"] == [300, 600, 900]
     check_branch(lab, "run", 300)
+
+
+@needs_gates
+def test_what_a_live_origin_has_merged_is_not_called_damaged(lab, monkeypatch):
+    run = lab.start_endless(1, "--keep-every", 30)
+    step = run.when(lambda s: s.get("kept_steps"), "a kept step")["last_saved_step"]
+    send([run.pid, *run.children()], signal.SIGSTOP)
+    segments = [each for each in lab.path.glob("run/record/steps*.spikes*") if int(each.name[5:15]) <= step]
+    with Gates(lab, monkeypatch).closed("write", "new/record/steps") as when_held:
+        words = ("--from-step", step, "--duration", step // 10 + 20)
+        branch = lab.start("branch", "run", "--out", "new", *words, folder="new")
+        when_held()
+        send([run.pid, *run.children()], signal.SIGCONT)
+        until(lambda: not any(each.exists() for each in sorted(segments)[-2:]), "a merge")
+    assert branch.end() == 0 and "damaged" not in branch.log
+    lab.check("new")
