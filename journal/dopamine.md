@@ -28,6 +28,12 @@ NEST has two results for one network. It visits the synapses at the end of a sli
 With a source at 137 Hz and targets up to 100 Hz, `deliver_interval` 1 and 2500 gave weights that differed by several percent. With the long one, NEST clips only at spikes, which moved weights by 2e-4 where b was above 0.
 We compute the equations: NEST's result with a long interval, and with the bounds of a short one. Where sources fire at the ends of slices, all three agree.
 
+In NEST's source, `trigger_update_weight` pairs the target's spikes up to the slice's end T. Then `send` sets `t_last_update_` back to the source's spike s, so the next visit pairs those that arrived in (s, T] again.
+For a Poisson source of rate r and slices of length D, that is a share of r·D/2 of all arrivals. The manual's table bears this out. It has 20 sources, 5 `iaf_psc_exp` with `I_e` from 380 to 440 pA, dopamine at 20 Hz and `A_plus` 1e-5, with `A_minus` 0 for the potentiation alone.
+With one visit at the end of the 10 s, NEST's mean weights were ours to seven decimals in all eight cases.
+
+A script is refused where NEST's visits show in another way: see bugs [1703](bugs/1703-a-new-tau-plus-of-dopamine-acted-on-the-past.md) and [1704](bugs/1704-dopamine-weights-beyond-their-bounds.md).
+
 ## What is left
 
 - With b near the mean of n, there may be a segment every few ms, and an event walks through all since the last. A bound on the total change would let weights far from their bounds skip them.

@@ -28,6 +28,7 @@ from .layers import Layer
 from .node_status import as_indexed, get_values, keys_of, set_each, set_values, status_of
 from .nodes import Ids
 from .parameters import Parameter
+from .weight_recorders import ENDS
 
 OUTPUTS = ("json", "pandas")
 
@@ -147,7 +148,7 @@ class NodeCollection:
             firsts = (int(ids[part][0]) for _, part in kernel.nodes.split(ids))
             path = (sorted({key for node in firsts for key in keys_of(kernel, node)}),)
             if output not in OUTPUTS:
-                return status_of(kernel, ids, path[0])
+                return status_of(kernel, ids, _columns(kernel, ids, path[0]))
         keys = key_list(path[-1])
         if len(path) == 2:
             tables = get_values(kernel, ids, path[0])
@@ -158,7 +159,7 @@ class NodeCollection:
                 raise missing_name(f"reading {key} within {path[0]}", is_in_nest=False)
             columns = {key: [table[key] for table in tables] for key in keys}
         else:
-            columns = {key: get_values(kernel, ids, key) for key in keys}
+            columns = _columns(kernel, ids, keys)
         return as_output(
             columns, isinstance(path[-1], str), output, ids.tolist, tuple if len(path) == 1 else list
         )
@@ -183,6 +184,14 @@ class NodeCollection:
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel, self._layer)
+
+
+def _columns(kernel: Kernel, ids: Ids, keys: list[str]) -> dict[str, list[Any]]:
+    """A weight_recorder's ends are NodeCollections."""
+    columns = {key: get_values(kernel, ids, key) for key in keys}
+    for key in columns.keys() & ENDS:
+        columns[key] = [NodeCollection(x) if isinstance(x, np.ndarray) else x for x in columns[key]]
+    return columns
 
 
 def collection_of(ids: Ids, kernel: Kernel, layer: Layer | None = None) -> NodeCollection:

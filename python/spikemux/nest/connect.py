@@ -13,6 +13,7 @@ from ..nest_rules.sections import rounds_of
 from .catalog import Catalog, NestModel
 from .conn_spec import DEGREES, check_shape, check_sizes, check_spatial_synapse, connects_nothing
 from .conversion import converted, without_labels
+from .dopamine import any_transmitter
 from .errors import NESTError, WrongType, partly_done_if, script_line, unaccessed, unsupported
 from .laws import expression_law
 from .layers import Layer
@@ -71,8 +72,11 @@ class Connector:
         for ids, own in self._by_degree(sources, targets, rule):
             check_sizes(own, *map(len, ids))
             reaches_devices = layers and (own.get("use_on_source") or own["rule"] == "pairwise_poisson")
-            if RULES[own["rule"]] and not reaches_devices and list(self._by_role(targets)) != ["neuron"]:
-                raise NESTError(f"the targets of {own['rule']} must be neurons")
+            if RULES[own["rule"]] and not reaches_devices:
+                if list(self._by_role(targets)) != ["neuron"]:
+                    raise NESTError(f"the targets of {own['rule']} must be neurons")
+                if any_transmitter(targets, self._nodes):
+                    raise NESTError(f"a volume_transmitter cannot be a target of {own['rule']}")
             if layers:
                 self._connect_in_space(layers, ids, own, syn_specs)
                 continue

@@ -53,7 +53,7 @@ class DelayRange:
 
     def _longest_by_target(self, link: Link) -> Any:
         delay = link.values["delay"]
-        return self._settings.delay_steps(link.delay_extremes()[LONGEST] if link.rule else delay)
+        return self._settings.delay_steps(link.extremes("delay")[LONGEST] if link.rule else delay)
 
     def keep(self, link: Link) -> None:
         """Before its delays change."""
@@ -82,7 +82,7 @@ class DelayRange:
         return self._listing.count(link) == 0
 
     def _bound(self, link: Link, end: int) -> int:
-        return int(self._settings.delay_steps(link.delay_extremes()[end]))
+        return int(self._settings.delay_steps(link.extremes("delay")[end]))
 
     def _reached(self, link: Link, end: int) -> int:
         bound, delay = self._bound(link, end), link.values["delay"]

@@ -22,6 +22,7 @@ from .conn_spec import read_rule, uses_positions
 from .connect_arguments import check_arrays_without_amount, check_collocated_arrays, check_syn_spec, read_ends
 from .conversion import as_reported, by_position, is_sequence, key_list, refuse_matrices, single, to_json
 from .devices import Devices, changed
+from .dopamine import check_new_defaults
 from .errors import (
     DynamicModuleManagementError,
     NESTError,
@@ -46,6 +47,7 @@ from .receptors import whole_as_integers
 from .settings import VerbosityLevel
 from .status import Status, refusal
 from .synapse_collection import SynapseCollection, find_connections
+from .weight_recorders import ENDS, check_ends
 
 
 class CollocatedSynapses:
@@ -196,10 +198,12 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
             raise NESTError(f"a delay must be at least the resolution, not {values['delay']}")
     if PORT_LIST in values and model.has_port_list:
         checked_lists(model, values, values.get("tau_m", model.defaults.get("tau_m")))
-    if "weight" in values and kernel.settings.step > 0:
-        for link in kernel.connector.links:
-            if link.synapse is model and link.joins_neurons and "weight" in link.rules.common:
+    check_ends(values, kernel.nodes)
+    for link in kernel.connector.links if kernel.settings.step > 0 else ():
+        if link.synapse is model and link.joins_neurons:
+            if "weight" in values and "weight" in link.rules.common:
                 raise unsupported(f"a new weight for {model.name} after Simulate")
+            check_new_defaults(link, values)
     if kernel.passed_step > 0:
         for link in kernel.connector.links:
             if (
@@ -224,7 +228,7 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
 def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     kernel = current()
     found = kernel.catalog[model]
-    foreign = foreign_keys(found.defaults)
+    foreign = foreign_keys(found.defaults) | set(ENDS)  # NEST reports those only of a node.
     values = {
         key: as_reported(key, found.defaults[key]) for key in found.rules.defaults() if key not in foreign
     }

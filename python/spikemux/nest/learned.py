@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .description import Description
+from .dopamine import check_new_weights
 from .errors import unsupported
 from .links import Link
 from .listing import Listing, Snapshot
@@ -105,6 +106,7 @@ class LearnedWeights:
         if np.any(sizes != weights) and "Wmax" not in link.synapse.rules.carried:
             raise unsupported(f"weights of {link.synapse.name} that are negative")
         link.check_signs(slice(None) if rows is None else rows, weights)
+        check_new_weights(link, weights)
         self._set_links.add(whole_of(link))
         if (
             rows is None

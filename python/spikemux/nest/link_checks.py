@@ -7,6 +7,7 @@ from ..nest_rules.synapses import connection_obstacle
 from . import ports
 from .catalog import NestModel
 from .devices import Devices, recordables
+from .dopamine import check_transmitters
 from .errors import NESTError, unsupported
 from .link_laws import LinkLaws
 from .links import Link
@@ -48,6 +49,7 @@ class LinkChecks:
         return len({self._synapse_of.get(node) for node in sources}) == 1
 
     def _check(self, link: Link) -> None:
+        check_transmitters(link, self._nodes)
         if obstacle := connection_obstacle(*link.roles, link.rules.model):
             raise unsupported(obstacle)
         if link.rules.model != "static_synapse" and (
@@ -56,7 +58,7 @@ class LinkChecks:
             raise NESTError(f"a recorder cannot be connected by a {link.synapse.name}")
         if link.joins_neurons and self._settings.step > 0:
             raise unsupported("new connections between neurons after Simulate")
-        self._laws.check_delays(*link.delay_extremes())
+        self._laws.check_delays(*link.extremes("delay"))
         given = [key for key, value in link.values.items() if value is not link.synapse.defaults[key]]
         link.synapse.check_demands(set(given) - {"weight"}, link.value)  # NEST's Connect takes any weight.
         check_receptors(link, self._nodes)

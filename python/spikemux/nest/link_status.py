@@ -185,7 +185,7 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
             value.draw(kernel.settings.rng, len(chosen)) if isinstance(value, Parameter) else value
         )
         changed = replace(listed, values=listed.values | {key: column})
-    kernel.connector.link_laws.check_delays(*changed.delay_extremes())
+    kernel.connector.link_laws.check_delays(*changed.extremes("delay"))
     if key == "delay" and link.learns and link.joins_neurons:
         kernel.delays.refuse_longer_learning(changed)
     vars(link).update(vars(changed))

@@ -134,8 +134,8 @@ class Link:
         }
         return replace(self, sources=self.sources[kept], targets=self.targets[kept], values=values)
 
-    def delay_extremes(self) -> tuple[float, float]:
-        delay = self.values["delay"]
-        if isinstance(delay, Parameter) and delay.law:
-            return delay.law.extremes()
-        return float(np.min(delay)), float(np.max(delay))
+    def extremes(self, key: str) -> tuple[float, float]:
+        value = self.values[key]
+        if isinstance(value, Parameter) and value.law:
+            return value.law.extremes()
+        return float(np.min(value)), float(np.max(value))

@@ -23,7 +23,7 @@ from .nodes import Creation, Ids
 from .parameters import Parameter
 from .status import Status, refusal
 from .waves import WAVE_MODELS, WAVE_STATE
-from .weight_recorders import ENDS
+from .weight_recorders import ENDS, check_ends
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 EMPTY_HISTORY = {"t_spike": -1.0, **ARCHIVE}
@@ -80,11 +80,11 @@ def _refusal(kernel: Kernel, ids: Ids) -> Callable[[str], NoReturn]:
     return refusal(models[0].name, in_nest - ALL_KEYS)  # Those follow the backend, as here.
 
 
-def status_of(kernel: Kernel, ids: Ids, keys: list[str]) -> Status:
+def status_of(kernel: Kernel, ids: Ids, columns: Mapping[str, list[Any]]) -> Status:
     def bare(values: list[Any]) -> Any:
         return values[0] if len(values) == 1 else tuple(values)
 
-    return Status({key: bare(get_values(kernel, ids, key)) for key in keys}, _refusal(kernel, ids))
+    return Status({key: bare(values) for key, values in columns.items()}, _refusal(kernel, ids))
 
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
@@ -279,6 +279,7 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, given: Table) -> No
     values = devices.model.checked(
         {key: value for key, value in given.items() if not (clears and key == "n_events")}
     )
+    check_ends(values, kernel.nodes)
     if is_recorder and kernel.preparation:
         raise NESTError("a recorder cannot be changed between Prepare and Cleanup")
     if kernel.preparation:

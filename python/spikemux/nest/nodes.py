@@ -32,6 +32,7 @@ class Nodes:
         self.size = 0
         self.neurons = 0
         self.have_ports = False  # Whether any neuron has.
+        self.transmitters: list[int] = []  # The volume_transmitters.
         self._uses: Counter[str] = Counter()
         self._first_columns: NDArray[Any] = np.empty((2, 0))
 
@@ -49,6 +50,8 @@ class Nodes:
             self.creations.append(self.populations[-1])
             self.neurons += size
             self.have_ports |= model.has_port_list or bool(model.named_ports)
+            if model.original == "volume_transmitter":
+                self.transmitters += range(self.size + 1, self.size + size + 1)
         else:
             self.creations.append(Devices(model, self.size + 1, size, settings))
         self.creations[-1].layer = layer

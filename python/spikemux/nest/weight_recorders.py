@@ -10,13 +10,21 @@ from ..model import Table
 from ..nest_rules.sections import window
 from .arrivals import Arrivals
 from .devices import Devices
-from .errors import unsupported
+from .errors import NESTError, unsupported
 from .neurons import Neurons
 from .nodes import Nodes
 from .recording import Events, in_slices
 from .wiring import Wiring
 
 ENDS = ("senders", "targets")
+
+
+def check_ends(values: Table, nodes: Nodes) -> None:
+    """NEST makes a NodeCollection of a list."""
+    for key in values.keys() & ENDS:
+        ids = np.asarray(values[key], float)
+        if np.any(ids % 1) or np.any(np.diff(ids, prepend=0, append=nodes.size + 1) <= 0):
+            raise NESTError(f"{key} must be the ids of distinct nodes, in ascending order")
 
 
 def sections_of_weight_recorders(wiring: Wiring, nodes: Nodes) -> Iterator[tuple[int, Table]]:

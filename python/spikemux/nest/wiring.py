@@ -13,6 +13,7 @@ from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, has_transmit
 from ..toml_text import COMMENT
 from .bundles import Bundle, bundles_of
 from .catalog import NestModel
+from .dopamine import check_first_weights
 from .errors import NESTError, unsupported
 from .links import Link
 from .nodes import Nodes
@@ -40,6 +41,7 @@ class Wiring:
         self._nodes, self._settings = nodes, settings
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
+            check_first_weights(link)
             for params, rows in _own_parameter_sets(link):
                 kinds[link.synapse, params] += _parts(link, rows)
                 if len(kinds) > MOST_PARAMETER_SETS:

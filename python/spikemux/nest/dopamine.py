@@ -1,0 +1,68 @@
+"""What NEST rejects of a volume_transmitter, and where its dopamine synapses would differ from ours.
+
+NEST visits these synapses in every slice, and the program only at their own events. See journal/dopamine.md.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from ..nest_rules.synapses import has_transmitter
+from .errors import NESTError, unsupported
+from .links import Link
+from .nodes import Ids, Nodes
+
+
+def any_transmitter(ids: Ids, nodes: Nodes) -> bool:
+    return bool(nodes.transmitters) and bool(np.isin(ids, nodes.transmitters).any())
+
+
+def check_transmitters(link: Link, nodes: Nodes) -> None:
+    """The program runs one as a parrot, which would take all of these."""
+    if any_transmitter(link.sources, nodes):
+        raise NESTError("a volume_transmitter sends nothing, so it cannot be a source")
+    if any_transmitter(link.targets, nodes):
+        if link.roles[0] != "neuron":
+            raise NESTError("only neurons can be connected to a volume_transmitter, such as a parrot_neuron")
+        if link.learns:
+            raise NESTError(f"a volume_transmitter cannot be the target of a {link.synapse.name}")
+
+
+def check_new_defaults(link: Link, values: Table) -> None:
+    """After a Simulate. NEST has let the source's trace decay until now, with the old tau_plus."""
+    if not has_transmitter(link.rules.model):
+        return
+    old, new = link.synapse.defaults, link.synapse.defaults | values
+    for what, differs in (
+        ("another tau_plus", new["tau_plus"] != old["tau_plus"]),
+        ("a higher Wmin", new["Wmin"] > old["Wmin"]),
+        ("a lower Wmax", new["Wmax"] < old["Wmax"]),
+    ):
+        if differs:
+            raise unsupported(f"{what} for {link.synapse.name} after Simulate")
+
+
+def check_new_weights(link: Link, weights: Any) -> None:
+    """After a Simulate. NEST would clip such a weight only at its next visit, and the program at once."""
+    if has_transmitter(link.rules.model) and _are_beyond(link, weights):
+        raise unsupported(f"setting weights of {link.synapse.name} beyond Wmin or Wmax after Simulate")
+
+
+def check_first_weights(link: Link) -> None:
+    """Without eligibility, a weight stays as it is until NEST has clipped it too."""
+    is_eligible = has_transmitter(link.rules.model) and np.any(link.values["c"])
+    if is_eligible and _are_beyond(link, link.extremes("weight")):
+        raise unsupported(
+            f"weights of {link.synapse.name} that may start beyond Wmin or Wmax while c is not 0 "
+            f"({link.line})"
+        )
+
+
+def _are_beyond(link: Link, weights: Any) -> bool:
+    """In float32, so that a weight that was read on a bound can be set again."""
+    with np.errstate(over="ignore"):
+        low, own, high = (
+            np.asarray(each, np.float32) for each in (link.value("Wmin"), weights, link.value("Wmax"))
+        )
+    return bool(np.any((own < low) | (own > high)))
