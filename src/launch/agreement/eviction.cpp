@@ -1,7 +1,6 @@
 #include "launch/agreement/eviction.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace spikemux::launch {
@@ -141,8 +140,7 @@ Eviction::Proposal Eviction::propose_without(const MachineSet& left_out, const R
     has_simulated |= entry->second->has_simulated;
   }
   const bool keeps_all = std::ranges::includes(next.machines, history.ran.machines);
-  const auto outside = std::views::keys(roll.outside);
-  next.machines = filled(next.machines, {outside.begin(), outside.end()}, places_);
+  for (const auto& [machine, state] : roll.outside) next.machines = filled(next.machines, {machine}, places_);
   History proposal{history.ran, {std::move(next)}};
   if (!can_all_follow(proposal, present) || !(keeps_all || history.can_do_with(heard)))
     return {.obstacle = Obstacle::too_few};
