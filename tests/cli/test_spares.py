@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from cluster import Cluster, as_printed, kill_all
+from cluster import Cluster, as_printed, kill_all, with_shorter_list
 from gates import Gates, needs_gates
 from lab import ENDLESS, until
 from test_identity import ends
@@ -179,6 +179,14 @@ def test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing(lab):
     runs[2].stop()
     cluster.resume_until(20, LOST_STEPS)
     lab.check()
+
+
+def test_the_list_that_a_failed_start_prints_has_its_own_spares_and_racks(lab):
+    cluster = Cluster(lab, 3).run_until(20, "--spares", 1, "--racks", "a,b,c", *EVICT)
+    runs = [cluster.resume(each, "--duration", 40, "--timeout", 1) for each in (0, 1)]
+    assert ends(runs) == [3, 3]
+    assert ends([with_shorter_list(run, "--timeout", 60) for run in runs]) == [0, 0]
+    assert (lab.report()["first_step"], lab.report()["options"]["racks"]) == (200, "a,b")
 
 
 @needs_gates

@@ -138,13 +138,13 @@ class Launcher {
     if (const auto shares = shorter.options.find("shares");
         shares != shorter.options.end() && shares->second != "equal" && shares->second != "auto")
       shorter.options.erase(shares);  // Numbers are for the longer list.
-    if (const std::vector<std::string>& racks = session_.job().settings.racks;
-        racks.size() == list_.count()) {
+    const Settings settings = session_.known_settings();
+    if (const std::vector<std::string>& racks = settings.racks; racks.size() == list_.count()) {
       std::vector<std::string> kept;
       for (const Machine machine : rest) kept.push_back(racks[machine]);
       shorter.options["racks"] = fmt::to_string(fmt::join(kept, ","));
     }
-    if (const Machine spares = session_.job().settings.spares)
+    if (const Machine spares = settings.spares)
       shorter.options["spares"] = std::to_string(spares - std::min<std::size_t>(spares, lost.size()));
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);

@@ -36,6 +36,8 @@ class Session {
   void close_folder() { lock_->close(); }
   /// The request's timeout, or else the folder's.
   Duration timeout() const { return own_settings().timeout; }
+  /// The job's, or this member's own if the start has not come so far.
+  Settings known_settings() const { return has_model_ ? job_.settings : own_settings(); }
 
   /// Leaves the folder as it was, if `outcome` is a refusal and the ranks have changed nothing.
   void take_back_if_refused(const Outcome& outcome);
