@@ -9,19 +9,18 @@ Older files say *host* both for a machine and for an application of the library.
 
 | Part | Open | Mended |
 | --- | ---: | ---: |
-| [Branches](#branches) | 0 | 86 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 116 |
+| [Branches](#branches) | 0 | 88 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 122 |
 | [Disk space](#disk-space) | 4 | 20 |
-| [Earlier releases](#earlier-releases) | 0 | 53 |
+| [Earlier releases](#earlier-releases) | 0 | 54 |
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
-| [Models and their simulation](#models-and-their-simulation) | 0 | 48 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 15 |
-| [PyNEST scripts](#pynest-scripts) | 1 | 214 |
-| [Reading results](#reading-results) | 1 | 44 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 112 |
+| [Models and their simulation](#models-and-their-simulation) | 0 | 60 |
+| [PyNEST scripts](#pynest-scripts) | 1 | 219 |
+| [Reading results](#reading-results) | 1 | 47 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 119 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
-| [Starting and failing machines](#starting-and-failing-machines) | 2 | 103 |
+| [Starting and failing machines](#starting-and-failing-machines) | 2 | 104 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
 | [The library](#the-library) | 0 | 47 |
@@ -114,6 +113,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [1424](1424-an-unedited-copy-cannot-be-branched.md) an unedited copy could not be branched
 - [1426](1426-the-first-file-brings-a-stimulus-back.md) the first file brought a removed stimulus back
 - [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
+- [1801](1801-later-steps-bar-a-kept-one.md) later steps of the origin barred a branch from a kept one
+- [1803](1803-a-live-origin-is-called-damaged.md) a branch called the record of a live origin damaged
 
 ## Checkpoints and folders
 
@@ -236,6 +237,12 @@ Older files say *host* both for a machine and for an application of the library.
 - [1298](1298-run-resume-ignores-gathered-folders.md) `run --resume` begins at step 0 beside gathered folders
 - [1413](1413-a-failed-check-removes-a-new-folder.md) a failed check removed a folder in which another rank was about to write
 - [1442](1442-a-broken-inode-one-level-down.md) a broken inode one level down stopped each `resume`
+- [1740](1740-a-finished-run-shows-as-failed-on-a-keeper.md) a finished run showed as failed on the keepers of its record's head
+- [1742](1742-a-lost-old-segment-cannot-be-accepted.md) the loss of an old segment could not be accepted
+- [1780](1780-whole-checkpoints-on-a-slow-network.md) a run on a slow network stopped for a whole checkpoint
+- [1781](1781-years-for-a-recovery-overflowed.md) a `--recover-within` of years overflowed on many machines
+- [1800](1800-a-failed-listing-drops-a-kept-step.md) one failed listing dropped a kept step
+- [1802](1802-removing-a-kept-step-ends-the-run.md) removing a kept step could end the run
 
 ## Disk space
 
@@ -319,6 +326,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1071](1071-divided-weights-of-0-8-0-were-not-doubted.md) a branch of 0.8.0 with bug 1014 was not doubted
 - [1076](1076-a-model-files-dropped-gain-was-doubted.md) a right branch of a model file was doubted as a script's
 - [1114](1114-a-new-name-hides-divided-weights.md) a renamed population hid a run with bug 1014
+- [1741](1741-a-wrong-sample-digest-while-the-first-disk-is-refilled.md) an old run got a wrong sample digest if its first disk was lost
 
 ## Edge files
 
@@ -442,17 +450,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [835](835-branch-model-refuses-other-draws.md) the model of a branch with a new `stream` refuses another `draws.stream`
 - [910](910-overflowed-sum-of-another-grid.md) a run with `sum_keys` went on with a sum that had overflowed
 - [1305](1305-stream-beside-draws.md) a `stream` beside `draws` was ignored
-
-## Not yet sorted
-
-- [1580](1580-equal-machines-keep-uneven-shares.md) equal machines keep uneven shares
 - [1660](1660-a-nestml-function-that-branches.md) a NESTML equation that called a function with an `if` read freed memory
 - [1700](1700-weight-recorder-beside-many-samples.md) a `weight_recorder` beside a large recorder ended the run
-- [1701](1701-a-script-took-a-transmitter-for-a-neuron.md) a script took a `volume_transmitter` for a neuron
 - [1702](1702-held-steps-missed-a-scheduled-baseline.md) held steps missed a baseline that a schedule set
-- [1720](1720-a-start-leaves-out-the-saved-state.md) a start made spares of machines that held the saved state
-- [1721](1721-a-spare-keeps-the-users-word.md) a spare kept the user's word for a later eviction
-- [1722](1722-gather-leaves-kept-checkpoints-behind.md) `gather` left kept checkpoints behind
 - [1760](1760-a-lower-bound-taken-for-the-upper.md) a NESTML rule's lower bound was taken for its upper one
 - [1761](1761-a-targets-trace-read-after-its-change.md) a NESTML rule that read the target's trace after raising it gave other weights than NESTML
 - [1762](1762-integers-divided-in-an-equation.md) a quotient of integers lost its fraction in a NESTML equation
@@ -460,6 +460,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [1764](1764-a-unit-beside-a-plain-number.md) in NESTML, a value in s or nA that met a plain number was 1,000 times too small
 - [1765](1765-input-to-a-neuron-without-a-port.md) a NESTML neuron without a port dropped its input without a word
 - [1766](1766-a-weight-crossed-zero-onto-a-parrot.md) a NESTML rule's weight onto a parrot crossed 0 without stopping the run
+- [1767](1767-blocks-dropped-after-output.md) NESTML blocks that were indented too far after `output:` were dropped
+- [1768](1768-a-variable-read-as-a-unit.md) in NESTML, a variable's name was read as a unit
 
 ## PyNEST scripts
 
@@ -678,6 +680,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [1462](1462-false-claims-about-nest.md) three false claims about NEST
 - [1480](1480-removing-listed-draws-mixes-seeds.md) the advice to remove `[listed_draws]` mixed two seeds
 - [1484](1484-another-seed-keeps-read-counts.md) another seed kept what a script had made from a random count
+- [1701](1701-a-script-took-a-transmitter-for-a-neuron.md) a script took a `volume_transmitter` for a neuron
+- [1703](1703-a-new-tau-plus-of-dopamine-acted-on-the-past.md) a dopamine synapse's new `tau_plus` acted on the past
+- [1704](1704-dopamine-weights-beyond-their-bounds.md) dopamine weights beyond their bounds were clipped earlier than in NEST
+- [1705](1705-a-transmitter-took-connections-that-nest-rejects.md) a `volume_transmitter` took connections that NEST rejects
+- [1706](1706-a-weight-recorders-ends-were-arrays.md) a `weight_recorder`'s `senders` and `targets` were arrays
 
 ## Reading results
 
@@ -726,6 +733,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [1440](1440-a-reader-stops-a-run-in-its-budget.md) `weights` stopped a live run in its planned budget
 - [1443](1443-a-cancelled-reader-leaves-a-checkpoint.md) a cancelled reader left a checkpoint behind for good
 - [1483](1483-a-position-is-taken-for-a-name.md) a selection of weights was not the one that was asked for
+- [1743](1743-readers-fail-under-a-limit-on-threads.md) readers failed under a limit on the address space
+- [1782](1782-dopamine-doubled-the-shown-rates.md) dopamine synapses doubled the rates that a run shows
+- [1783](1783-the-cost-of-saving-left-out-waits.md) the cost of saving left out waits for a save
 
 ## Replaced machines and backups
 
@@ -844,6 +854,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [1501](1501-a-crash-in-a-save-hides-a-missing-disk.md) after a crash in a save, a damaged mark still hid a missing disk
 - [1502](1502-a-condemned-save-is-marked.md) a recovery gives up a save that a woken machine has just marked
 - [1503](1503-an-old-witness-returns.md) an old witness that came back outvoted its mirror
+- [1720](1720-a-start-leaves-out-the-saved-state.md) a start made spares of machines that held the saved state
+- [1721](1721-a-spare-keeps-the-users-word.md) a spare kept the user's word for a later eviction
+- [1722](1722-gather-leaves-kept-checkpoints-behind.md) `gather` left kept checkpoints behind
+- [1723](1723-spares-leave-a-run-with-one-disk.md) with spares, a run on several disks could save on only one
+- [1724](1724-a-machine-is-taken-in-after-the-last-save.md) a returned machine was taken in after the last save
+- [1725](1725-a-spares-folder-passes-for-a-new-run.md) a spare's folder passed for a run that had not begun
+- [1726](1726-a-printed-list-keeps-its-racks-and-spares.md) the shorter list that a failed start printed was refused
 
 ## Slurm and MPI
 
@@ -1028,6 +1045,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1201](1201-a-cached-address-shuts-the-successor-out.md) a cached address shut a machine's successor out
 - [1202](1202-a-thread-stuck-in-its-wait.md) a thread that was stuck in its wait never got its machine evicted
 - [1253](1253-a-slow-link-keeps-a-start-asking.md) a slow link kept a start asking for ever
+- [1580](1580-equal-machines-keep-uneven-shares.md) equal machines keep uneven shares
 
 ## The Python package
 

@@ -164,6 +164,7 @@ TEST_P(StepsOfEightMachines, OutlastEachNamedRackWhereverItsMachinesStand) {
       by_name[pattern[machine]].push_back(folder(machine));
     }
     std::vector<std::vector<Path>> losses;
+    losses.reserve(by_name.size());
     for (const auto& [name, folders] : by_name) losses.push_back(folders);
     finish(8, 8, step += 40);
     expect_to_outlast(losses, 8, step);
