@@ -17,3 +17,11 @@ Most runs had a tracer beside them that held random threads of the test for up t
 One run of the CI failed because a test's `tmp_path` was removed while it ran. Hundreds of pytest processes shared one folder of numbered subfolders, and each removes old ones at its end.
 By pytest 7.2's source, a remover unlinks the lock by its old path after the rename, so it can unlock a subfolder that a slow starter has just made under the same number. The race was not reproduced.
 Each pytest process now has a folder of its own, which no other looks at.
+
+## Three tests of 0.9.0
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `a_second_crash_during_recovery` | `status` leaves dead ranks out. The test took a short list for the whole one, and waited for ever for a list of that length. | It waits for a whole list before it picks its victim. |
+| `each_machine_of_a_shared_folder_keeps_its_own_options` | It told one worker from two by counting threads, and rank 0 now has one more of its own. | It compares one worker with five. |
+| `TakesUpFreshSlicesBetweenSentOnes` | Its bound of 801 steps forgot that the stops lie 1, 2 and 3 steps behind a save. On one core the third replay took 803 steps in all of 20 tries, and on free cores mostly 603. | The bound is four periods and that offset. |

@@ -26,10 +26,10 @@ void drop_sample_digest(Disk& disk, const Path& part) {
   counts.sample_digest.reset();
   ByteWriter(without).array(counts.to_bytes());
   const Description old = reader.file().read_description();
-  const auto found = std::ranges::search(old.fixed, with);
-  ByteWriter(fixed).raw(ByteView(old.fixed.begin(), found.begin()));
+  const auto found = std::search(old.fixed.begin(), old.fixed.end(), with.begin(), with.end());
+  ByteWriter(fixed).raw(ByteView(old.fixed.begin(), found));
   ByteWriter(fixed).raw(without);
-  ByteWriter(fixed).raw(ByteView(found.end(), old.fixed.end()));
+  ByteWriter(fixed).raw(ByteView(found + std::ssize(with), old.fixed.end()));
   reader.file().read_exactly(0, body);
   disk.remove(part);
   const auto file = disk.create(part);

@@ -378,7 +378,9 @@ TEST_P(ReplayingRules, TakesUpFreshSlicesBetweenSentOnes) {
       {.processes = 2}};
   fresh_at_once = 17;
   for (Step step = 0; const Layout& layout : layouts) {
-    EXPECT_LE(run_to(step += 1201, layout, 0), 801U);
+    // Five periodic saves have all slices, even if no sent link has arrived. The stop came a little later.
+    const Step longest_replay = 4 * period + step % period;
+    EXPECT_LE(run_to(step += 1201, layout, 0), longest_replay);
   }
 }
 
