@@ -97,3 +97,16 @@ What stands in the way, in the order of its cost:
 1. **No shard leaves a robbed machine in time.** A move is still a save, a build and a replay on all machines. The slowest machine computed for 67 s, and the mean one for 20.
 2. **The exchange has a tail of its own.** The run took 54 s more than the slowest machine's computing and the saves together. In each interval another machine may be late, and frames cross two relays that may be robbed or busy with copies.
 3. **The brief checkpoint** is 210 MB for each machine, mostly pending input, and crosses the slowest path in every save.
+
+## One machine, beside 0.8.2
+
+`14a49dc2` and 0.8.2 took four turns on a quiet EPYC with 32 cores, with default options and the seed 8841. Their digests were equal. These are the real-time factors.
+
+| Model | 0.8.2 | `14a49dc2` |
+| --- | --- | --- |
+| `cortex_62k` | 0.703, 0.690, 0.718, 0.723 | 0.681, 0.708, 0.699, 0.710 |
+| `cortex_62k_stdp` | 2.38, 2.31, 2.43, 2.41 | 2.45, 2.48, 2.52, 2.42 |
+| `microcircuit` | 0.349, 0.352, 0.401, 0.402 | 0.386, 0.365, 0.384, 0.362 |
+| `areas.py 16 --scale 0.1 --learning` | 6.35, 6.57, 6.60, 6.46 | 6.28, 6.63, 6.58, 6.33 |
+
+Nothing became faster here. `cortex_62k_stdp` was slower in every turn, by 3% in the median, and the cause was not looked for.

@@ -10,15 +10,15 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 88 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 122 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 4 | 122 |
 | [Disk space](#disk-space) | 4 | 20 |
 | [Earlier releases](#earlier-releases) | 0 | 54 |
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
-| [Models and their simulation](#models-and-their-simulation) | 0 | 60 |
+| [Models and their simulation](#models-and-their-simulation) | 1 | 60 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 219 |
-| [Reading results](#reading-results) | 1 | 47 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 119 |
+| [Reading results](#reading-results) | 2 | 47 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 4 | 119 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 104 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -121,6 +121,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [614](614-a-lost-disk-costs-minutes.md) **Open:** at the target's load, a lost disk costs 176 to 228 s, not 120
 - [1261](1261-a-zeroed-later-block-of-slices.md) **Open:** a zeroed later block of the folder `slices` stops every resume
 - [1262](1262-a-broken-inode-at-the-top-of-a-folder.md) **Open:** a broken inode at the top of a run's folder stops every resume
+- [1821](1821-a-kept-step-has-one-copy-less.md) **Open:** a failed listing leaves a kept step one copy short
 - [2](2-unused-learning-type.md) an unused STDP type made brief checkpoints unloadable
 - [3](3-run-removes-the-users-files.md) a run removed the user's files in its folder
 - [4](4-joining-host-removes-model.md) a joining host removed the user's `model/`
@@ -402,6 +403,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Models and their simulation
 
+- [1820](1820-a-last-weight-is-reported-as-infinite.md) **Open:** a NESTML weight that crosses 0 at the end is reported as infinite
 - [1](1-copies-of-an-unused-type.md) copies of an unused `tsodyks2_synapse` type delivered wrong weights
 - [60](60-conductances-near-the-threshold.md) `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 - [61](61-round-plastic-jumps.md) onto `iaf_psc_delta`, a plastic synapse with a round weight delivered only float32
@@ -689,6 +691,7 @@ Older files say *host* both for a machine and for an application of the library.
 ## Reading results
 
 - [1361](1361-a-reader-without-room-for-its-copy.md) **Open:** without room for its copy, `weights` depends on a live run's files
+- [1822](1822-stats-fails-under-a-memory-limit.md) **Open:** `stats` fails under a limit on the address space
 - [38](38-compare-misses-samples.md) `compare` said "equal" although samples differed
 - [39](39-readers-believe-another-model.md) readers believed another model's files
 - [64](64-readers-trust-a-branchs-files.md) `traces` and `weights` trusted a damaged `saved-with.toml`
@@ -742,6 +745,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1177](1177-a-new-disk-waits-for-machines-that-refused.md) **Open:** a new disk waits for machines that have refused the command
 - [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
+- [1823](1823-misleading-words-about-gather.md) **Open:** two messages about `gather` mislead
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
