@@ -97,3 +97,33 @@ normalization = {{ interval = 50, mean = {sign}20 }}
     values = [float(row.split(",")[2]) for row in lab.call(*weights).stdout.splitlines()[1:]]
     assert sum(values) / 25 == pytest.approx(float(f"{sign}20"))
     assert lab.call(*weights, "--histogram", 3).stdout.endswith(f",inf,0,0\nat_bound,{sign}1,{sign}1,0,0\n")
+
+
+@pytest.mark.parametrize("target", ["iaf_psc_exp", "parrot_neuron"])
+def test_a_weight_that_crosses_zero_within_the_last_delay_stops_the_run(lab, target):
+    text = (DATA / "tagged.nestml").read_text().replace("max(0.0, w - rate)", "w - 9")
+    (lab.path / "rule.nestml").write_text(text)
+    (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 7 }}
+population = [
+  {{ name = "pre", size = 1, model = "iaf_psc_exp", params = {{ I_e = 1000 }} }},  # It fires at 4.8 ms.
+  {{ name = "post", size = 1, model = "{target}" }},
+]
+synapse_type = [{{ name = "own", model = "rule.nestml" }}]
+[[projection]]
+source = "pre"
+target = "post"
+rule = "all_to_all"
+weight = 5
+delay = 5
+synapse_type = "own"
+""")
+    lab.call("run", "model.toml", "--out", "short", "--duration", 4)
+    for command in (
+        ("reference", "model.toml", "--out", "reference"),
+        ("run", "model.toml", "--out", "unsaved", "--checkpoint-every", "never"),
+        ("run", "model.toml", "--out", "shared", "--processes", 2),
+        ("resume", "short", "--duration", 7),
+    ):
+        assert "type 'own': a rule in NESTML stops a run" in lab.call(*command, expect=2).stderr
+    assert ",5," in lab.call("weights", "short", "--synapse-type", "own").stdout

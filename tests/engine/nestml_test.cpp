@@ -130,12 +130,6 @@ TEST(Nestml, AWeightThatChangesItsSignStopsTheRun) {
   const auto fails = ThrowsMessage<InputError>(HasSubstr("if a weight changes its sign"));
   EXPECT_THAT([&] { simulate(model, {}); }, fails);
   EXPECT_THAT([&] { reference_outcome(model); }, fails);
-
-  const std::string onto_parrots = learning_network(rule(nestml_text("tagged"))) +
-                                   population("p", 9, "parrot_neuron", "") +
-                                   projection("n", "p", "synapse_type = 'l'");
-  EXPECT_THAT([&] { model_from(onto_parrots, 1); },
-              ThrowsMessage<InputError>(HasSubstr("cannot end on a parrot_neuron")));
 }
 
 TEST(Nestml, ATargetKeepsOneTimeConstantForItsTrace) {

@@ -12,6 +12,7 @@
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/dynamics/learning/broken_weight.hpp"
 #include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::launch {
@@ -219,6 +220,8 @@ void SteeredEngine::carry_out(const Order& order) {
 bool SteeredEngine::is_valid(const std::function<void()>& check) try {
   check();
   return true;
+} catch (const sim::BrokenWeight&) {  // It is the run that has failed, and not the order.
+  throw;
 } catch (const InputError& error) {  // All ranks get the same.
   if (director_ && !director_->refuse(error.what())) throw;
   return false;

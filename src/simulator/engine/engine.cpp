@@ -492,7 +492,7 @@ class Engine::Impl final : public Replayer {
     undelivered_ = false;
   }
 
-  /// The late rows too.
+  /// The late rows too. Whatever shows or stores a weight comes after this, so none sees a broken one.
   void deliver_all() {
     deliver_last_exchange();
     workers_.run([&](Worker worker) { offer_rows(worker); });
@@ -501,6 +501,7 @@ class Engine::Impl final : public Replayer {
       if (block_reader_) block_reader_->read_late(worker, *deliverers_[worker]);
       while (deliverers_[worker]->catch_up()) continue;
     });
+    for (const auto& deliverer : deliverers_) deliverer->check_weights();
   }
 
   /// Fills fired_, and returns the first overflow.

@@ -1,5 +1,6 @@
 #include "simulator/reference/network.hpp"
 
+#include "simulator/dynamics/learning/broken_weight.hpp"
 #include "simulator/dynamics/learning/normalizer.hpp"
 
 namespace spikemux::sim::reference {
@@ -158,6 +159,8 @@ Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseStat
     const Learned learned =
         stdp_->learn(type, modulations_.find(synapse.type), state.trace, step, synapse.target, synapse.delay,
                      {state.weight, own != nullptr ? *own : 0});
+    if (as_defined(type.model) != nullptr && std::isinf(static_cast<float>(learned.weight)))
+      throw BrokenWeight(type);
     state.weight = learned.weight;
     if (own != nullptr) *own = learned.own;
   }

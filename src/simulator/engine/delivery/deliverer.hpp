@@ -21,6 +21,7 @@ class Deliverer final : public RowReader {
   bool keep_rows(SynapseType type, Interval delays, std::span<const RowSpike> rows);
   /// After an exchange's last rows.
   void finish() { transmitter_.finish(); }
+  void check_weights() const { transmitter_.check_weights(); }
   bool catch_up() override;
   bool work_ahead() override;
 

@@ -1,6 +1,9 @@
 #include "simulator/engine/delivery/learner.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "simulator/dynamics/learning/broken_weight.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -9,6 +12,12 @@ StdpDeliveries make_room(DeliveryBatch& batch) {
   static_assert(StdpBatch::slack <= DeliveryBatch::slack);
   batch.resize(StdpBatch::capacity);
   return {batch.positions.data(), batch.delays.data(), batch.sent.data(), batch.weights.data()};
+}
+
+bool has_infinity(std::span<const float> weights) {
+  unsigned found = 0;  // Without an early exit, the loop uses vectors.
+  for (const float weight : weights) found |= std::isinf(weight) ? 1U : 0U;
+  return found != 0;
 }
 
 }  // namespace
@@ -20,9 +29,16 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history, b
       kernel_(network.model().step_ms, history, make_room(deliveries_),
               [this, take = std::move(take)](const StdpBatch& batch) {
                 deliveries_.resize(batch.size);
+                if (as_defined(batch.synapses.type->model) != nullptr &&
+                    has_infinity({deliveries_.weights.data(), batch.size}))
+                  broken_ = batch.synapses.type;
                 network_.grid().round_plastic({deliveries_.weights.data(), batch.size});
                 take(batch.synapses.row_type, batch.taken_rows(), deliveries_);
               }) {}
+
+void Learner::check_weights() const {
+  if (broken_ != nullptr) throw BrokenWeight(*broken_);
+}
 
 void Learner::add(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals) {
   SynapseStore& store = network_.stores()[type];

@@ -22,12 +22,18 @@ class Learner {
   /// For rows in any order but that of each one's spikes, with an arrival for each.
   void add_unsorted(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals);
   void finish() { kernel_.finish(); }
-  void clear() { kernel_.clear(); }
+  void clear() {
+    kernel_.clear();
+    broken_ = nullptr;
+  }
+  /// Throws BrokenWeight if it has delivered one since clear().
+  void check_weights() const;
 
  private:
   Network& network_;
   Worker worker_;
   bool lists_rows_;
+  const SynapseTypeSpec* broken_ = nullptr;
   DeliveryBatch deliveries_;
   StdpKernel kernel_;
   std::vector<RowSpike> sorted_;

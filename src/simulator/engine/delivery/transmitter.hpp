@@ -24,6 +24,9 @@ class Transmitter {
   void transmit(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
   /// Some learning synapses are passed only by this, or by a later transmit().
   void finish();
+  void check_weights() const {
+    if (learner_) learner_->check_weights();
+  }
 
   /// The audit's digest of the deliveries since clear().
   Digest digest() const { return digest_; }

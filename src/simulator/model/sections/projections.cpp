@@ -96,10 +96,6 @@ void check_receptors(const Table& table, const Model& model, const Projection& p
   for (const std::size_t position : target_populations(model, projection)) {
     const Population& target = model.populations[position];
     check_receptor(table, projection.receptor, target);
-    // It is the target's sum that stops the run when such a rule's weight has crossed 0.
-    if (target.model->counts_spikes && as_defined(model.synapse_types[projection.type].model) != nullptr)
-      table.refuse(
-          fmt::format("a rule in NESTML cannot end on a {}, which ignores weights", target.model->name));
   }
 }
 
