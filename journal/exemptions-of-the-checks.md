@@ -11,7 +11,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | Saves of the last second were not counted | A report's `first_step` and each "going on from step" are held against all that was reported before. The recorder notes when it last saw the pipe empty, so the line's check needs no clock limit, and runs in CI. |
 | `done_stays_behind` allowed one interval too many | A step is done only after every process has begun its checkpoint. |
 | In the simulation, any status 3 passed once a run was ending | It must name the disk's error, or be a timeout after a fault that long, or name only ranks that have left, after a fault that can hide their end. The planted `silent-disk-error` fails 111 of 3,000 seeds, all by timeouts that the old rule excused. |
-| CI could not see a missing sync in the program | `tests/cli/test_syncs.py` logs its writes, renames and syncs, and finds what a power loss would take at each mark and at the end. It also leaves eight kinds of sync out of the log, and must then object. |
+| CI could not see a missing sync in the program | `tests/cli/saving/test_syncs.py` logs its writes, renames and syncs, and finds what a power loss would take at each mark and at the end. It also leaves eight kinds of sync out of the log, and must then object. |
 | Waits were judged only for a lone fault | In the simulation, half of the pauses, deaths and cuts that are judged get a further pause or death, up to 1.5 s later. |
 | In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.5 s for a restart, a dial and a probe, and only if they overlap. The first timeout must come after 10 s of them and within its farewell of 1 s after they end (0.3 s and no farewell failed 3 of 18,000 right runs); a slow peer has 20 s. A timeout of 9 s failed 19 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
 | The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |

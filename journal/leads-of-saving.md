@@ -10,7 +10,7 @@ A model's reading of 0.4.0 left these leads.
 | A host's process that is killed in a later `run()` mixes two calls | It hung in `Replacement.InALaterCallEndsAllWithAFault`. See [bug 6](bugs/6-second-run-mixes.md). |
 | A `join` in a host's own loop drops waiting deliveries | That is now an error. See [bug 22](bugs/22-save-while-deliveries-wait.md). |
 | A reader never compares the parts' digests | See [bug 39](bugs/39-readers-believe-another-model.md). |
-| A checkpoint of 0.3.0 as an anchor | `tests/cli/test_replay.py` does that, and it gets its copies. |
+| A checkpoint of 0.3.0 as an anchor | `tests/cli/saving/test_replay.py` does that, and it gets its copies. |
 | New parents of the run's folder are not synced | By reading, no: every epoch syncs all parents of `record/` before it saves. |
 | Two disks that decay between two readings lose saved steps | Not tried. Those are two faults, and more reading would only narrow the time. |
 

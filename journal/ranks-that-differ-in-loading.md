@@ -11,7 +11,7 @@ took `--timeout` longer than they ended the job, and `status` named it meanwhile
 tells rank 0 four times a second that it lives. It costs one more communicator. Over TCP, ranks can find each other only through the folder, so there
 this time still counts as a gap between their starts, as it does with `--hosts`.
 
-**Tests.** `tests/cli/test_job_starts.py`: `mpi_ends_with_no_request_open_after_a_pause_at_the_start`,
+**Tests.** `tests/cli/jobs/test_job_starts.py`: `mpi_ends_with_no_request_open_after_a_pause_at_the_start`,
 `a_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_for`, `a_rank_that_is_paused_while_it_checks_the_model_is_named` and
 `a_rank_that_never_finishes_loading_ends_the_job`. `a_rank_that_is_stuck_in_setup_under_mpirun` now expects the stuck rank itself to name the lock,
 since it answers the others.

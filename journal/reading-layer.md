@@ -22,5 +22,5 @@ Commands then gave wrong answers with status 0, or stored them with valid checks
 **Wrong guesses.** The first `FileReader` had no buffer, and so made several calls for each block of edge rows. The tests that hold large reads back showed it.
 The first sweep stopped at its first complaint. On 0.7.1 that was often a status 2 in place of 3, which hid the wrong answer behind it. It now tells those last.
 
-**The sweep.** `tests/cli/sweep.py` lists a command's calls in a dry run, and fails each by its kind, path and number. A count over all calls would hit another call each time, since threads race.
+**The sweep.** `tests/cli/support/sweep.py` lists a command's calls in a dry run, and fails each by its kind, path and number. A count over all calls would hit another call each time, since threads race.
 Besides the old bugs it found three more: a disk error at the lock gave status 2, one in `status` gave a false doubt about the release, and failed reads of the log stored a wrong `script_end`.

@@ -149,7 +149,7 @@ Each argument has a bad history H, and a twin T in which the run must go on. The
 The same holds where no new secret was due: B and C of three are replaced one by one, A is put back to the time between, and all three are resumed. The twin is one old disk of three.
 
 Only in 567 does the run rest on one disk's word, and it says so in the refusal and again at the start. Only a witness outside the list could tell any H from its T.
-`tests/cli/test_replaced_machines.py` has the table's three as expected failures.
+`tests/cli/witness/test_replaced_machines.py` has the table's three as expected failures.
 
 ### A second reading
 

@@ -25,4 +25,4 @@ Shards do not move to the newcomer while the run simulates: a new generation bui
 
 ## Tests
 
-`story_of_spares` in `tests/simulation/generations` loses and returns drawn machines, and demands that all places are filled in time by one new generation. `tests/cli/test_spares.py` runs the program.
+`story_of_spares` in `tests/simulation/generations` loses and returns drawn machines, and demands that all places are filled in time by one new generation. `tests/cli/evictions/test_spares.py` runs the program.

@@ -18,5 +18,5 @@ and only it wrote marks of version 3. So a run of 0.3.0, which is right, goes on
 **Cost.** `run.json` has format 3, which 0.4.0 refuses. Two kinds of right run are refused too, since their folders cannot prove it: one that always
 had `--compression off`, and a branch of a branch whose types differ only in their parameters.
 
-**Tests.** `tests/cli/test_synapse_types.py` draws the list of types; on 0.4.0, 11 of its 40 models fail, one by this bug and ten by bug 2.
+**Tests.** `tests/cli/models/test_synapse_types.py` draws the list of types; on 0.4.0, 11 of its 40 models fail, one by this bug and ten by bug 2.
 `test_earlier_releases.py` has the stored runs.

@@ -9,4 +9,4 @@
 **Fix.** If that fails and the run has other disks, the rank checks the model at once, and its machine rejoins to fetch it. A `run.json` that is too broken to be opened is written anew, from its spare if need be. One that opens but cannot be synced still ends the run with status 3, and nothing is lost: a failed sync counts as a fault of the disk, not of the file.
 Skipping such files would have been shorter, but after a passing error a saved step could then rest on a file that was never synced.
 
-**Test.** `test_a_restarted_rank_does_not_end_the_run_for_what_another_disk_has` in `tests/cli/test_damaged_edges.py`.
+**Test.** `test_a_restarted_rank_does_not_end_the_run_for_what_another_disk_has` in `tests/cli/disks/test_damaged_edges.py`.

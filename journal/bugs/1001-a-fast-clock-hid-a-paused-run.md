@@ -10,4 +10,4 @@
 
 **Cost.** With such clocks, `status` takes half a second longer. While the reader's clock passes the time of the last write, a paused run still counts as running, for at most 30 s. A narrower margin would let a slow file system name healthy ranks where the clocks differ only a little.
 
-**Test.** `tests/cli/test_clocks.py`.
+**Test.** `tests/cli/machines/test_clocks.py`.

@@ -11,4 +11,4 @@ Reading the number of disks from the mark was the other way, but a failed read w
 
 **Cost.** On local disks, each node reads the model's files twice more in a job.
 
-**Test.** `test_a_finished_job_has_its_model_and_manifest_on_every_disk` in `tests/cli/test_damaged_edges.py`.
+**Test.** `test_a_finished_job_has_its_model_and_manifest_on_every_disk` in `tests/cli/disks/test_damaged_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The list is turned round, and both places share it: `shows_unfit_name` knows the errors that are the name's fault. Any other gives 3 for a run, and 1 for an export.
 
-**Test.** `test_a_folder_is_bad_input_only_if_its_name_is_at_fault` and `test_an_export_is_bad_input_only_if_its_name_is_at_fault` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_a_folder_is_bad_input_only_if_its_name_is_at_fault` and `test_an_export_is_bad_input_only_if_its_name_is_at_fault` in `tests/cli/folders/test_folders_short_of_a_file.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The gain goes from that file too. A stored branch of 0.8.1 shows the mistake, since its checkpoint has a gain that its origin's text lacks, and it now needs `--accept-earlier-results`. So `known_mistakes` is 3. For those of 0.8.0, see [bug 1071](1071-divided-weights-of-0-8-0-were-not-doubted.md).
 
-**Test.** `tests/cli/test_earlier_mistakes.py`: `an_old_branch_without_steps_passes_on_a_scripts_learned_weights`, `a_right_branch_of_a_scripts_old_branch_is_not_doubted`, and the folder `script-set-divided`.
+**Test.** `tests/cli/releases/test_earlier_mistakes.py`: `an_old_branch_without_steps_passes_on_a_scripts_learned_weights`, `a_right_branch_of_a_scripts_old_branch_is_not_doubted`, and the folder `script-set-divided`.

@@ -9,4 +9,4 @@
 **Fix.** It waits 10 s for an answer, in the way that it already waited for its test of the disk. The ranks' facts tell it all that it needs.
 If that test has just failed, it does not ask at all. With the limit alone, two attempts took longer than the finder's script waits.
 
-**Test.** `a_job_goes_on_although_the_folder_hangs_for_its_script` in `tests/cli/test_job_script.py`.
+**Test.** `a_job_goes_on_although_the_folder_hangs_for_its_script` in `tests/cli/jobs/test_job_script.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A rank that is still loading states no wait for those that load. Rank 0 tells the others that it is loading, and they state that they wait for it. That is one more byte, in protocol 9.
 
-**Test.** `a_rank_that_never_finishes_loading_ends_the_job` in `tests/cli/test_job_starts.py` now checks the facts too.
+**Test.** `a_rank_that_never_finishes_loading_ends_the_job` in `tests/cli/jobs/test_job_starts.py` now checks the facts too.

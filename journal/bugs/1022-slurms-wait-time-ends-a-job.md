@@ -8,4 +8,4 @@
 
 **Fix.** The script gives `--wait=0`.
 
-**Test.** `slurms_wait_time_does_not_end_a_step_for_its_first_task` in `tests/cli/test_job_script.py` checks only the option. The finder's script ran the case on a real Slurm.
+**Test.** `slurms_wait_time_does_not_end_a_step_for_its_first_task` in `tests/cli/jobs/test_job_script.py` checks only the option. The finder's script ran the case on a real Slurm.

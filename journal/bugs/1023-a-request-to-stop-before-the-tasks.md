@@ -8,4 +8,4 @@
 
 **Fix.** It repeats either signal when the ranks begin to simulate.
 
-**Test.** `a_request_to_stop_that_comes_before_the_tasks_is_passed_on` in `tests/cli/test_job_script.py`.
+**Test.** `a_request_to_stop_that_comes_before_the_tasks_is_passed_on` in `tests/cli/jobs/test_job_script.py`.

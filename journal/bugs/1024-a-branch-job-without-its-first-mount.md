@@ -8,4 +8,4 @@
 
 **Fix.** If its node sees neither the start nor a branch, or does not answer within 10 s, it asks all nodes in a step of its own, and takes the first answer.
 
-**Test.** `other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount` in `tests/cli/test_job_script.py`.
+**Test.** `other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount` in `tests/cli/jobs/test_job_script.py`.

@@ -10,4 +10,4 @@
 Those who wait name a holder that stands still and give up after `--timeout`; a busy one gets `--progress-timeout`. The `Deputy` of bug 109 heeds
 signals meanwhile.
 
-**Test.** `tests/cli/test_job_starts.py`: `the_rank_that_fills_the_folder_is_waited_for_unless_it_is_paused`.
+**Test.** `tests/cli/jobs/test_job_starts.py`: `the_rank_that_fills_the_folder_is_waited_for_unless_it_is_paused`.

@@ -9,4 +9,4 @@ But `spikes` refused that folder, since the record lay below the two mount point
 
 **Fix.** [The tasks enter only a folder that is marked as shared](../shared-folder-of-a-job.md).
 
-**Test.** `test_a_job_that_ends_well_leaves_its_record_in_the_shared_folder` in `tests/cli/test_job_mounts.py`.
+**Test.** `test_a_job_that_ends_well_leaves_its_record_in_the_shared_folder` in `tests/cli/jobs/test_job_mounts.py`.

@@ -9,4 +9,4 @@
 **Fix.** All commands and the help print to `answers()`, a stream that writes as the exports do. It is buffered as `stdout` was, so a short answer is still one write, and `| head -1` raises no SIGPIPE.
 Making the pipe block was rejected, since the caller shares that flag. Standard error is as before: a message to such a pipe is dropped, and the exit status stays right.
 
-**Test.** `test_every_answer_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/test_whole_exports.py`.
+**Test.** `test_every_answer_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/results/test_whole_exports.py`.

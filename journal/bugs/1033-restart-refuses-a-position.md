@@ -8,4 +8,4 @@
 
 **Fix.** The code of `--set` now picks the section: by name, or else by a position that the origin's `--set` has not shifted. Both spellings give the same branch.
 
-**Test.** `test_a_restart_picks_its_section_by_name_or_else_by_position` in `tests/cli/test_identity.py`.
+**Test.** `test_a_restart_picks_its_section_by_name_or_else_by_position` in `tests/cli/folders/test_identity.py`.

@@ -19,6 +19,6 @@ A rank that is really missing is named once no other reads.
 A machine that rejoins a waiting run must still have loaded within the `--timeout` of the others' ranks. Otherwise they exit with 3, and a
 `resume` on all machines goes on. With `--evict-after` they go on without it (bug 299).
 
-**Test.** `tests/cli/test_slow_starts.py`: `a_machine_that_loads_for_longer_than_the_timeout_is_waited_for`,
+**Test.** `tests/cli/machines/test_slow_starts.py`: `a_machine_that_loads_for_longer_than_the_timeout_is_waited_for`,
 `a_machine_that_loads_is_not_evicted` and `a_signal_ends_all_while_one_loads`.
-`tests/cli/test_job_starts.py`: `a_tcp_rank_that_checks_the_model_is_waited_for_while_it_lives`.
+`tests/cli/jobs/test_job_starts.py`: `a_tcp_rank_that_checks_the_model_is_waited_for_while_it_lives`.

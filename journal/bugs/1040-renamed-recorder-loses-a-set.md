@@ -12,4 +12,4 @@ The samples still go by name, so the list of changes calls the recorder new. Wit
 `saved-with.toml` now has `follows_names`. Without it, `branch --resume` merges as the branch's release did, and has no doubts: the stored model's digest decides.
 Earlier branches keep their bits and resume unasked, as in [bug 871](871-renaming-undoes-a-set.md).
 
-**Test.** `tests/cli/test_branch_stimuli.py`: `a_renamed_recorder_keeps_what_the_origin_has_set`, the one after it, and the last.
+**Test.** `tests/cli/branches/test_branch_stimuli.py`: `a_renamed_recorder_keeps_what_the_origin_has_set`, the one after it, and the last.

@@ -9,4 +9,4 @@
 **Fix.** A new stimulus is also a rival, whatever its name, if it has all the old one's values but name and times, and starts before an heir whose start was put off. `branch` then names the `--set` options that settle it.
 Earlier branches are treated as in [bug 1040](1040-renamed-recorder-loses-a-set.md).
 
-**Test.** `test_a_new_name_does_not_make_the_first_part_a_copy` in `tests/cli/test_branch_stimuli.py`.
+**Test.** `test_a_new_name_does_not_make_the_first_part_a_copy` in `tests/cli/branches/test_branch_stimuli.py`.

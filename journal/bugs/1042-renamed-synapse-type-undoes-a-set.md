@@ -8,4 +8,4 @@
 
 **Fix.** Once the synapse types are merged, all three texts refer to them by the branch's names. Earlier branches are treated as in bug 1040.
 
-**Test.** `test_a_renamed_synapse_type_is_still_the_one_that_the_origin_has_set` in `tests/cli/test_branch_stimuli.py`.
+**Test.** `test_a_renamed_synapse_type_is_still_the_one_that_the_origin_has_set` in `tests/cli/branches/test_branch_stimuli.py`.

@@ -11,4 +11,4 @@ Skipping the check for such members was rejected, since evicted machines could t
 
 **Cost.** One more exchange of states, only in such a start. The new fields are part of protocol 9.
 
-**Test.** `a_branch_that_one_machine_has_set_up_is_resumed_with_the_others` in `tests/cli/test_forgotten_machines.py`.
+**Test.** `a_branch_that_one_machine_has_set_up_is_resumed_with_the_others` in `tests/cli/machines/test_forgotten_machines.py`.

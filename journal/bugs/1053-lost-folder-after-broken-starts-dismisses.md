@@ -12,4 +12,4 @@ A mistake there could let a replaced machine take saved steps back, so the chang
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A machine has no memory beyond its folder, so an empty one dismisses nobody.
 
-**Test.** `one_that_has_lost_its_folder_after_broken_starts_dismisses_nobody` in `tests/cli/test_replaced_machines.py`.
+**Test.** `one_that_has_lost_its_folder_after_broken_starts_dismisses_nobody` in `tests/cli/witness/test_replaced_machines.py`.

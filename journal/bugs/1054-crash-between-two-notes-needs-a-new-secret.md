@@ -8,4 +8,4 @@
 
 **Fix.** A barrier lies between the folders' second note and the machine's. It costs one more collective in each start and recovery with `--hosts`, and is part of protocol 9.
 
-**Test.** `nor_does_a_crash_between_two_folders_notes_of_a_start` in `tests/cli/test_replaced_machines.py`.
+**Test.** `nor_does_a_crash_between_two_folders_notes_of_a_start` in `tests/cli/witness/test_replaced_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The member sends what it has read, and the error. If no other member has a mark of the origin, `branch` is refused, and names the error. That does not apply to an origin that is known not to evict.
 
-**Test.** `a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch` in `tests/cli/test_forgotten_machines.py`.
+**Test.** `a_failed_read_of_the_origin_does_not_let_an_evicted_machine_branch` in `tests/cli/machines/test_forgotten_machines.py`.

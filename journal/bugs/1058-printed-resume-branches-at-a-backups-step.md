@@ -9,4 +9,4 @@
 **Fix.** Since [1052](1052-printed-resume-of-a-branch-is-refused.md), such a member surveys its origin. If that is saved further, `resume` is refused, and says to give the `branch` command again on all machines.
 The other members' steps are still compared only if the origin evicts. They have had their say, and an origin may save again between their choice and the survey.
 
-**Test.** `it_is_not_resumed_from_the_step_of_a_backup` in `tests/cli/test_forgotten_machines.py`.
+**Test.** `it_is_not_resumed_from_the_step_of_a_backup` in `tests/cli/machines/test_forgotten_machines.py`.

@@ -11,4 +11,4 @@ by those files.
 file is named by the rank's number among all hosts, which no eviction changes, and none is removed. It names its generation, and `status`
 ignores earlier ones.
 
-**Test.** `tests/cli/test_majorities.py`: `a_machine_that_wakes_in_an_old_generation_harms_no_shared_folder`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_machine_that_wakes_in_an_old_generation_harms_no_shared_folder`.

@@ -8,4 +8,4 @@
 
 **Fix.** The new check judges the branches of 0.8.0 too.
 
-**Test.** The folder `script-set-divided-080` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** The folder `script-set-divided-080` in `tests/cli/releases/test_earlier_mistakes.py`.

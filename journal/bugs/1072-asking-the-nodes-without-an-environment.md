@@ -8,4 +8,4 @@
 
 **Fix.** It exports all, as the attempts do, and allows for a label.
 
-**Test.** `other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount` in `tests/cli/test_job_script.py`.
+**Test.** `other_nodes_tell_a_branch_from_a_run_if_the_first_lacks_the_mount` in `tests/cli/jobs/test_job_script.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check of the value catches that too. Flags that are plain truth values take such a number for true.
 
-**Test.** `mistakes_in_the_options` in `tests/cli/test_bad_input.py`.
+**Test.** `mistakes_in_the_options` in `tests/cli/input/test_bad_input.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks. A model file that has such names is still doubted needlessly.
 
-**Test.** `a_gain_that_a_model_file_dropped_is_not_taken_for_a_scripts` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `a_gain_that_a_model_file_dropped_is_not_taken_for_a_scripts` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -9,4 +9,4 @@
 **Fix.** It is in memory that the rank shares with its launcher, who hands it to every later rank. Ranks also note a stop that they have
 agreed on with others.
 
-**Test.** `tests/cli/test_endings.py`: `a_stop_outlives_an_eviction` and `a_stop_outlives_the_rank_that_was_asked`.
+**Test.** `tests/cli/saving/test_endings.py`: `a_stop_outlives_an_eviction` and `a_stop_outlives_the_rank_that_was_asked`.

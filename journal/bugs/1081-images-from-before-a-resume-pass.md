@@ -10,4 +10,4 @@
 
 **What remains** is in 780: another path, and images from more than 64 starts and recoveries ago.
 
-**Test.** `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted` ("resumed") in `tests/cli/test_rivals.py`.
+**Test.** `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted` ("resumed") in `tests/cli/witness/test_rivals.py`.

@@ -10,4 +10,4 @@
 
 **What remains.** The old secret is still not barred, so the run goes back if that machine gets [another path](780-disk-images-count-as-staying.md), or [a snapshot](566-snapshot-with-memory.md). Barring at every change of the secret was weighed on paper, and left out. A user who changes the secret for each job could then no longer restore a whole backup with its own secret.
 
-**Test.** `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted` ("unasked secret") in `tests/cli/test_rivals.py`.
+**Test.** `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted` ("unasked secret") in `tests/cli/witness/test_rivals.py`.

@@ -11,4 +11,4 @@ The size of the difference alone would not do, since a healthy rank also seems t
 
 **Cost.** That watch makes `status` take 2.5 s for such a run.
 
-**Test.** `test_status_tells_a_paused_rank_from_a_healthy_one_if_their_clock_is_ahead` in `tests/cli/test_clocks.py`.
+**Test.** `test_status_tells_a_paused_rank_from_a_healthy_one_if_their_clock_is_ahead` in `tests/cli/machines/test_clocks.py`.

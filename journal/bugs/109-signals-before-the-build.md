@@ -12,5 +12,5 @@ wherever a crash is. It only peeks, so a short start is seen through and stops i
 job's name and a byte for each rank: late ranks heed it too, and the next command of the same tasks does not. A launcher with `--hosts` tells
 the others through its doorman (bug 211).
 
-**Test.** `tests/cli/test_job_starts.py`: `a_signal_is_heard_while_a_lone_command_reads_the_model`,
+**Test.** `tests/cli/jobs/test_job_starts.py`: `a_signal_is_heard_while_a_lone_command_reads_the_model`,
 `a_signal_at_the_rendezvous_stops_all_ranks_of_that_command` and `a_rank_that_is_stopped_before_it_has_a_folder_stops_the_others`.

@@ -8,4 +8,4 @@
 
 **Fix.** The session's own job gets the witness. Each rank takes 129 MB.
 
-**Test.** `test_a_jobs_rank_holds_the_models_arrays_once` in `tests/cli/test_memory.py`.
+**Test.** `test_a_jobs_rank_holds_the_models_arrays_once` in `tests/cli/planning/test_memory.py`.

@@ -10,5 +10,5 @@ folders were of 0.2.1.
 **Fix.** The leader takes the option from its command, or else from the newest folder present, and the others lengthen their timeout by the
 leader's. A folder that 0.2.1 wrote for the same list votes, since that release had no generations to forget.
 
-**Test.** `tests/cli/test_majorities.py`: `evict_after_outlives_the_first_folder` and
+**Test.** `tests/cli/evictions/test_majorities.py`: `evict_after_outlives_the_first_folder` and
 `evict_after_on_the_first_machine_lengthens_the_timeout_of_all`. `HistoryFile.AMachineOfTheReleaseWithoutGenerationsVotes`.

@@ -9,4 +9,4 @@
 **Fix.** Ranks begin their first interval only once the launcher has put the joining on disk. That costs about 10 ms and a sync, once in
 each generation.
 
-**Test.** `tests/cli/test_majorities.py`: `the_vote_is_on_disk_before_the_first_save`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `the_vote_is_on_disk_before_the_first_save`.

@@ -8,4 +8,4 @@
 
 **Fix.** `copy_of` is a reference too, and all references get the branch's names before any value is compared. Earlier branches are treated as in [bug 1040](1040-renamed-recorder-loses-a-set.md).
 
-**Test.** `test_so_is_the_one_that_another_is_a_copy_of` in `tests/cli/test_branch_stimuli.py`.
+**Test.** `test_so_is_the_one_that_another_is_a_copy_of` in `tests/cli/branches/test_branch_stimuli.py`.

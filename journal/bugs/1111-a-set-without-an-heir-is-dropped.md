@@ -14,4 +14,4 @@ A name is not sure if it has passed to what is otherwise exactly another section
 **Left at first.** If neither text had the key, the new section also needed all of the old one's values but its name and times. So a stimulus with a new name and a new rate lost a `--set` of `neurons` unasked.
 [The rule that replaced this one](../sure-heirs.md) asks for that too.
 
-**Test.** `test_a_value_without_a_sure_heir_needs_options_for_all_that_could_be_it` in `tests/cli/test_branch_stimuli.py`. `test_but_not_if_nothing_is_in_doubt` adds and removes stimuli unasked.
+**Test.** `test_a_value_without_a_sure_heir_needs_options_for_all_that_could_be_it` in `tests/cli/branches/test_branch_stimuli.py`. `test_but_not_if_nothing_is_in_doubt` adds and removes stimuli unasked.

@@ -8,4 +8,4 @@
 
 **Fix.** The names decide only where that is not stored, and an origin's reason always passes on.
 
-**Test.** The folder `script-set-renamed` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** The folder `script-set-renamed` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -9,5 +9,5 @@ and never simulated.
 
 **Fix.** A launcher says "trying to go on" then, and "going on" once all ranks of the generation have joined.
 
-**Test.** `tests/cli/test_majorities.py`: `half_of_the_machines_never_say_that_they_go_on` pauses the second machine while the decision is
+**Test.** `tests/cli/evictions/test_majorities.py`: `half_of_the_machines_never_say_that_they_go_on` pauses the second machine while the decision is
 synced.

@@ -8,4 +8,4 @@
 
 **Fix.** That fix is undone, so 0.8.2 has the forecast of 0.8.1. A forecast that is too high refuses a run that could have gone on.
 
-**Test.** `test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_fits` in `tests/cli/test_memory.py`.
+**Test.** `test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_fits` in `tests/cli/planning/test_memory.py`.

@@ -9,4 +9,4 @@
 **Fix.** Launchers count the commands that ended in order (bug 20). The next command's members ignore the straggler, who then leaves at once
 with its report. A member that begins another run does the same to one whose ranks have reported.
 
-**Test.** `tests/cli/test_members.py`: `a_launcher_that_missed_the_end_gives_way_to_the_next_command`.
+**Test.** `tests/cli/machines/test_members.py`: `a_launcher_that_missed_the_end_gives_way_to_the_next_command`.

@@ -9,4 +9,4 @@
 **Fix.** A resumed machine also counts so if the branch's folder has no machine file of its index. `resume` is then refused if its origin is saved further.
 Counting every resumed machine was rejected: a branch that all have set up could not be resumed once its origin had gone on.
 
-**Test.** `it_is_not_resumed_from_the_step_of_a_backup` (`../shared`) in `tests/cli/test_forgotten_machines.py`.
+**Test.** `it_is_not_resumed_from_the_step_of_a_backup` (`../shared`) in `tests/cli/machines/test_forgotten_machines.py`.

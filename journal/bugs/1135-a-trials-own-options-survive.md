@@ -11,4 +11,4 @@ The machine also keeps it if it joins others that wait, or if the intact folders
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A backup is tried by a branch, which leaves it as it was. One that is resumed becomes the run, so its options are rightly the run's.
 
-**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/witness/test_replaced_machines.py`.

@@ -9,4 +9,4 @@
 **Fix.** The lock names the job, as far as the starter's variables do. MPICH's do not, nor do any tell two commands of one script apart. So ranks that
 have met also close the folder, by a lock that every newcomer takes for another command's.
 
-**Test.** `tests/cli/test_job_starts.py`: `a_resume_waits_for_the_last_rank_of_a_killed_job` and `ranks_of_two_steps_never_meet`.
+**Test.** `tests/cli/jobs/test_job_starts.py`: `a_resume_waits_for_the_last_rank_of_a_killed_job` and `ranks_of_two_steps_never_meet`.

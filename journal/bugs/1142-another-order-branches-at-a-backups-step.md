@@ -14,4 +14,4 @@ An origin that has gone on since the branch was set up has done so on every disk
 
 **Cost.** One flag in protocol 9. A branch that has not begun must be set up again if its origin has since gone on without one of the branch's machines.
 
-**Tests.** `nor_in_a_shared_folder_with_the_machines_in_another_order` and the two after it, in `tests/cli/test_forgotten_machines.py`.
+**Tests.** `nor_in_a_shared_folder_with_the_machines_in_another_order` and the two after it, in `tests/cli/machines/test_forgotten_machines.py`.

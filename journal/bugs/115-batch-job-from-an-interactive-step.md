@@ -12,5 +12,5 @@ where `/proc` hides it, the name `slurm_script` of the task. The same mistake st
 wherever it inherited the variables, and now asks the program. And a step with `--mpi=none` took an inherited `PMIX_RANK` for its own;
 `SLURM_MPI_TYPE` does not tell, but `PMIX_NAMESPACE` names the step.
 
-**Test.** `tests/cli/test_slurm.py`: `a_batch_script_is_no_task_of_the_step_that_submitted_it`, `a_pynest_script_is_refused_only_as_one_of_many_tasks`
+**Test.** `tests/cli/jobs/test_slurm.py`: `a_batch_script_is_no_task_of_the_step_that_submitted_it`, `a_pynest_script_is_refused_only_as_one_of_many_tasks`
 and `a_step_without_mpi_ignores_that_of_the_step_above`.

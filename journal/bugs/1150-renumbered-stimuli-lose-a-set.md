@@ -8,4 +8,4 @@
 
 **Fix.** An edited stimulus is now [in doubt until it is shown to be sure](../sure-heirs.md). `branch` refuses this edit, and names the value and the option that keeps or drops it. That page also has the cost.
 
-**Test.** `renumbering_for_a_new_first_stimulus_drops_no_override_unasked` in `tests/cli/test_branch_stimuli.py`, and the drawn edits of `tests/model/inheritance_test.cpp`.
+**Test.** `renumbering_for_a_new_first_stimulus_drops_no_override_unasked` in `tests/cli/branches/test_branch_stimuli.py`, and the drawn edits of `tests/model/inheritance_test.cpp`.

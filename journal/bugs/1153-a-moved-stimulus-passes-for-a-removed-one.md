@@ -8,4 +8,4 @@
 
 **Fix.** An edited stimulus is now [in doubt until it is shown to be sure](../sure-heirs.md). `branch` refuses this edit, and names the value and the option that keeps or drops it. That page also has the cost.
 
-**Test.** `nor_does_moving_a_stimulus_to_the_target_of_a_removed_one` in `tests/cli/test_branch_stimuli.py`, and the drawn edits of `tests/model/inheritance_test.cpp`.
+**Test.** `nor_does_moving_a_stimulus_to_the_target_of_a_removed_one` in `tests/cli/branches/test_branch_stimuli.py`, and the drawn edits of `tests/model/inheritance_test.cpp`.

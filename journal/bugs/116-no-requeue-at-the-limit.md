@@ -10,5 +10,5 @@ were saved.
 **Fix.** The script traps SIGTERM and requeues at once, since the step may outlast it. `scancel` sends the same signal, so it asks Slurm for the
 reason.
 
-**Test.** `tests/cli/test_job_script.py`: `a_job_that_hangs_at_its_limit_is_requeued`, with stand-ins for Slurm's commands. Slurm 22.05 itself was
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_job_that_hangs_at_its_limit_is_requeued`, with stand-ins for Slurm's commands. Slurm 22.05 itself was
 tried as well.

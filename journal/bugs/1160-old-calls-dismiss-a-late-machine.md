@@ -9,4 +9,4 @@
 **Fix.** A state is written only once its link is up. Until then the launcher sends one empty message, which opens the link. `Transport::has_link` tells it which case it is. It costs no time, since the state leaves in the same poll in which the link comes up.
 Other delays still made an age wrong, which is bug [1162](1162-a-late-reader-is-dismissed.md).
 
-**Test.** `a_rebooted_machine_that_comes_late_is_not_dismissed_by_the_others_first_calls` in `tests/cli/test_slow_starts.py` passes the calls on one by one. It failed four times of four without the fix. The test that found the bug is unchanged.
+**Test.** `a_rebooted_machine_that_comes_late_is_not_dismissed_by_the_others_first_calls` in `tests/cli/machines/test_slow_starts.py` passes the calls on one by one. It failed four times of four without the fix. The test that found the bug is unchanged.

@@ -9,4 +9,4 @@
 **Fix.** A start that may not enter it renames it to `rendezvous.HEX.tmp`, which its owner can remove. Removing it at
 the job's end would not have helped after a kill, or in stored folders.
 
-**Test.** `tests/cli/test_foreign_files.py`: `test_a_colleague_resumes_where_a_private_rendezvous_was_left`.
+**Test.** `tests/cli/folders/test_foreign_files.py`: `test_a_colleague_resumes_where_a_private_rendezvous_was_left`.

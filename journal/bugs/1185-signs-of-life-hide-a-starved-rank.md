@@ -8,4 +8,4 @@
 
 **Fix.** The signs cease once the answering thread has not run for a second. `Liveness::unserved` tells that. Such a rank now also counts as silent for evictions, as one does whose threads all lack a core. The hot path is unchanged.
 
-**Test.** `so_it_does_if_only_the_signs_of_life_have_a_core` in `tests/cli/test_starved_ranks.py` failed six times of six before. The test that found the bug is unchanged.
+**Test.** `so_it_does_if_only_the_signs_of_life_have_a_core` in `tests/cli/machines/test_starved_ranks.py` failed six times of six before. The test that found the bug is unchanged.

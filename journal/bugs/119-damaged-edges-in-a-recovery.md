@@ -13,4 +13,4 @@ exits without telling its peers, and its launcher enters the run again as `resum
 costs the machine a new build. Under `mpirun` or `srun`, where a lost rank ends the job anyway, all exit with 3, and
 `resume` fetches the file.
 
-**Test.** `tests/cli/test_damaged_edges.py`.
+**Test.** `tests/cli/disks/test_damaged_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A new run stores its hosts when it enters the folder.
 
-**Test.** `tests/cli/test_identity.py`: `test_the_hosts_outlast_a_first_start_that_timed_out`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_the_hosts_outlast_a_first_start_that_timed_out`.

@@ -10,4 +10,4 @@
 for the agreement. If the branch has begun, the machine joins it and checks its command against it. Otherwise all
 refuse.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_branch_is_resumed_by_a_new_disk_after_its_origin_has_gone_on`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_branch_is_resumed_by_a_new_disk_after_its_origin_has_gone_on`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both now say so. The run still needs `--accept-lost-steps`, so the finder's script, which demands that it goes on unasked, still fails.
 
-**Test.** `a_refusal_says_that_copies_do_not_stand_for_a_majority` in `tests/cli/test_copied_folders.py`.
+**Test.** `a_refusal_says_that_copies_do_not_stand_for_a_majority` in `tests/cli/folders/test_copied_folders.py`.

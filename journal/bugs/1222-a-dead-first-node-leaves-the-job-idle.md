@@ -23,5 +23,5 @@ Every 30 s it asks `squeue`, and requeues the job if that is live and its batch 
 It also went on, after one requeue, when the first node rebooted, when it was cut off until after the requeue, and when both watchers' nodes had died before it.
 A dead second node cost no requeue, and a job that was cancelled after its first node's death stayed cancelled. [Bug 1230](1230-a-job-ends-before-its-watchers-look.md) remains.
 
-**Tests.** `another_node_requeues_a_job_that_has_lost_its_scripts_node` and `a_watcher_whose_node_is_left_out_is_replaced` in `tests/cli/test_job_script.py`.
+**Tests.** `another_node_requeues_a_job_that_has_lost_its_scripts_node` and `a_watcher_whose_node_is_left_out_is_replaced` in `tests/cli/jobs/test_job_script.py`.
 On a real Slurm, `a_job_whose_first_node_dies_is_requeued` in `tests/promises/slurm_jobs.py`.

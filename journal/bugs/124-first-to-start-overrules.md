@@ -9,4 +9,4 @@
 **Fix.** Until the run has begun, each member brings its own run to the agreement, as on local disks. Host 0 replaces a
 copy of another model.
 
-**Test.** `tests/cli/test_identity.py`: `test_the_first_host_counts_in_a_shared_folder_whoever_starts_first`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_the_first_host_counts_in_a_shared_folder_whoever_starts_first`.

@@ -12,4 +12,4 @@ That could take saved steps back, which is worse than this exit.
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). No disk has to vouch any more.
 
-**Test.** `nor_does_a_pause_in_a_start_with_a_longer_list` in `tests/cli/test_cut_off_witness.py`.
+**Test.** `nor_does_a_pause_in_a_start_with_a_longer_list` in `tests/cli/witness/test_cut_off_witness.py`.

@@ -12,4 +12,4 @@ Once they are resumed, which may take two tries, the run goes on from its last s
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A backup is tried by a branch, which gives it no later epoch. One that is resumed takes the witness over, so the waiting machines rightly leave.
 
-**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_backup_that_was_tried_by_a_branch_restores_a_disk_and_sets_no_option` in `tests/cli/witness/test_replaced_machines.py`.

@@ -11,4 +11,4 @@ Its launcher then [sets the whole folder aside](1262-a-broken-inode-at-the-top-o
 
 **What remains open.** An MPI job with a folder on each node, and an application of the library, have no launcher. There the user renames the folder, and resumes.
 
-**Tests.** `test_a_folder_that_takes_no_new_name_stops_no_run` in `tests/cli/test_broken_folders.py`. For the library, `DamagedFolder.OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun` is an expected failure.
+**Tests.** `test_a_folder_that_takes_no_new_name_stops_no_run` in `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun` is an expected failure.

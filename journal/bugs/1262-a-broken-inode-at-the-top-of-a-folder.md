@@ -18,4 +18,4 @@ Second names for the four entries were weighed. They would have to reach every r
 **What remains open.** An MPI job with a folder on each node, and an application of the library, have no launcher. A folder that is a mount point, holds the working folder, or lies in one that the user may not
 write to cannot be renamed. There the user empties or replaces the folder, and resumes.
 
-**Tests.** `tests/cli/test_broken_folders.py`. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.
+**Tests.** `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.

@@ -12,7 +12,7 @@ Comparing the batch host was rejected: the new job may have the same one, and ou
 **What the check misses.** Only a higher count stops the script, so that a doubt never stops a healthy job. It acts as before if the second call fails just after the first has succeeded,
 or if the job has inherited a count from a requeued job that submitted it.
 
-**Test.** `a_script_that_has_outlived_a_requeue_leaves_the_job_alone` in `tests/cli/test_job_script.py`.
+**Test.** `a_script_that_has_outlived_a_requeue_leaves_the_job_alone` in `tests/cli/jobs/test_job_script.py`.
 
 **Tried on Slurm 22.05.** The woken script left the new job alone in two runs of two. In one, the new job restarted its step once more by itself.
 The old `srun` may have ended that step, since step numbers begin anew after a requeue. This was not traced.

@@ -12,6 +12,6 @@ A script that has got SIGTERM keeps the short wait. The script still does nothin
 **Cost.** If `squeue` never answers, a job whose step has failed holds its nodes for ten more minutes: five before it gives up going on, and five before it gives up the requeue.
 An endless wait would hold them until the time limit. So where `SlurmdTimeout` is above ten minutes, a cut that lasts between the two still ends the job.
 
-**Test.** `the_script_waits_for_squeue_as_long_as_slurm_waits_for_a_node` in `tests/cli/test_job_script.py`.
+**Test.** `the_script_waits_for_squeue_as_long_as_slurm_waits_for_a_node` in `tests/cli/jobs/test_job_script.py`.
 
 **Tried on Slurm 22.05.** With those short timeouts, the run went on in the same job after a cut of 160 s.

@@ -10,4 +10,4 @@
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). A start takes in no folder any more; `spikemux gather` does that beforehand.
 
-**Test.** `an_intake_that_fails_is_repeated` in `tests/cli/test_gather.py`.
+**Test.** `an_intake_that_fails_is_repeated` in `tests/cli/folders/test_gather.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [The witness](../witness.md) is the library's, so it holds for every transport. A job takes the folder from which it was submitted, or the home folder. If the nodes share neither, a job that lacks a disk needs `--accept-missing-disks`.
 
-**Test.** `replaced_nodes_take_no_step_back` in `tests/cli/test_tasks.py`.
+**Test.** `replaced_nodes_take_no_step_back` in `tests/cli/jobs/test_tasks.py`.

@@ -9,4 +9,4 @@
 **Fix.** [The witness](../witness.md) lets the first half go on, and refuses the second, with the number of steps that it would give up.
 Without a witness, both are refused until the user adds `--accept-missing-disks`. The printed line names that flag, but the command in it lacks it. With the flag in both commands, pasting them would lose the same steps again.
 
-**Test.** `the_printed_commands_of_two_halves_take_no_step_back` in `tests/cli/test_witness.py`, with a witness and without.
+**Test.** `the_printed_commands_of_two_halves_take_no_step_back` in `tests/cli/witness/test_witness.py`, with a witness and without.

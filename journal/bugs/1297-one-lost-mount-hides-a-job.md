@@ -8,4 +8,4 @@
 
 **Fix.** [The tasks enter only a folder that is marked as shared](../shared-folder-of-a-job.md).
 
-**Tests.** `tests/cli/test_job_mounts.py`, and for a script's job `test_the_tasks_must_share_the_folder_of_their_runs` in `tests/python/test_nest_slurm.py`.
+**Tests.** `tests/cli/jobs/test_job_mounts.py`, and for a script's job `test_the_tasks_must_share_the_folder_of_their_runs` in `tests/python/test_nest_slurm.py`.

@@ -10,5 +10,5 @@ the model's.
 **Fix.** `other_identity` compares model, origin and restarts, for commands and between machines. A machine whose folder
 is damaged checks its command once it has the run from the others.
 
-**Test.** `tests/cli/test_identity.py`: `test_resuming_takes_only_the_very_same_run`,
+**Test.** `tests/cli/folders/test_identity.py`: `test_resuming_takes_only_the_very_same_run`,
 `test_a_damaged_machine_checks_its_command_once_it_has_the_run`.

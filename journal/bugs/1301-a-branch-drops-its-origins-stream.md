@@ -8,4 +8,4 @@
 
 **Fix.** [Nothing is merged](../whole-model.md), and `branch` asks for a `stream` as for any value. It lists those that it has written itself. A stored branch with these texts must be accepted.
 
-**Test.** The table of histories in `tests/model/whole_model_test.cpp`, and `tests/cli/test_branch_stimuli.py`.
+**Test.** The table of histories in `tests/model/whole_model_test.cpp`, and `tests/cli/branches/test_branch_stimuli.py`.

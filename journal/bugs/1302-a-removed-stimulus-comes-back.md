@@ -8,4 +8,4 @@
 
 **Fix.** [Nothing is merged](../whole-model.md). After such an option, `branch` needs the origin's list, a copy of its model, or a `--set` of the whole list. A stored branch with these texts must be accepted.
 
-**Test.** The table of histories in `tests/model/whole_model_test.cpp`, and `tests/cli/test_branch_stimuli.py`.
+**Test.** The table of histories in `tests/model/whole_model_test.cpp`, and `tests/cli/branches/test_branch_stimuli.py`.

@@ -13,4 +13,4 @@ The other keys without an effect have nothing to act on, such as `outside` witho
 
 Stored runs with such keys go on, since [only a new run refuses them](../draws-by-name.md#refusals-that-stored-runs-do-not-meet).
 
-**Tests.** `tests/cli/test_draws.py`: `a_stream_that_draws_would_overrule_is_refused`, `a_stream_that_the_draws_of_all_values_overrule_is_refused` and `a_section_with_draws_leaves_its_position_to_another`.
+**Tests.** `tests/cli/models/test_draws.py`: `a_stream_that_draws_would_overrule_is_refused`, `a_stream_that_the_draws_of_all_values_overrule_is_refused` and `a_section_with_draws_leaves_its_position_to_another`.

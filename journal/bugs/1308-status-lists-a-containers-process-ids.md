@@ -8,4 +8,4 @@
 
 **Fix.** It lists a rank only if that holds its lock, has the reader's boot and namespace of process ids, and `kill(pid, 0)` succeeds. The same test guards the look at whether a rank is stopped.
 
-**Tests.** `test_status_names_no_process_ids_of_a_container` and `test_status_names_no_process_id_of_a_dead_rank` in `tests/cli/test_tasks.py`.
+**Tests.** `test_status_names_no_process_ids_of_a_container` and `test_status_names_no_process_id_of_a_dead_rank` in `tests/cli/jobs/test_tasks.py`.

@@ -16,4 +16,4 @@ which outlasts the longest `SlurmdTimeout`. The script itself asks a few times f
 **A wrong guess.** A first reader of node lists took names with several brackets. `scontrol show hostnames` orders those with three differently, and Slurm's own lists have one for each name.
 
 **Tests.** In `tests/python/test_nest_slurm.py`: `only_the_first_task_asks_slurm`, `without_scontrol` and `a_task_may_be_later_than_an_eviction_would_allow`.
-In `tests/cli/test_job_script.py`: `a_watcher_asks_slurm_only_while_the_script_is_silent_and_not_for_ever`.
+In `tests/cli/jobs/test_job_script.py`: `a_watcher_asks_slurm_only_while_the_script_is_silent_and_not_for_ever`.

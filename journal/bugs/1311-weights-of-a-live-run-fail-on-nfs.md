@@ -16,4 +16,4 @@ It then depends on the run only for as long as a plain copy takes, and if the ru
 | Have the run keep what a reader has locked | A paused reader would change what the run's plan counts on, and each save would ask for more locks. |
 | Link, open and unlink, so that this client keeps the file | It takes the run's room too, and no NFS was at hand to try it. |
 
-**Test.** `test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint` in `tests/cli/test_slow_readers.py`.
+**Test.** `test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint` in `tests/cli/results/test_slow_readers.py`.

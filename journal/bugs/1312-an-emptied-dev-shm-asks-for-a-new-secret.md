@@ -8,4 +8,4 @@ Found in 0.8.2 by a model that had not written the code.
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). Nothing is kept in `/dev/shm` any more.
 
-**Test.** `a_lost_rack_needs_no_word` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_lost_rack_needs_no_word` in `tests/cli/witness/test_replaced_machines.py`.

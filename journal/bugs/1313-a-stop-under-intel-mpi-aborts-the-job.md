@@ -8,4 +8,4 @@
 
 **Fix.** It asks the kernel. `SO_PEERCRED` on the socket to the proxy gives the process id 0 only if the proxy is outside the task's namespace.
 
-**Test.** `test_a_stop_aborts_no_job_of_a_starter_in_the_tasks_own_container` in `tests/cli/test_tasks.py`. The tests of contained tasks run MPICH's real proxy.
+**Test.** `test_a_stop_aborts_no_job_of_a_starter_in_the_tasks_own_container` in `tests/cli/jobs/test_tasks.py`. The tests of contained tasks run MPICH's real proxy.

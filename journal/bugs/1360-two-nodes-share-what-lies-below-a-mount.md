@@ -8,4 +8,4 @@
 
 **Fix.** The script marks a folder only if every node that can write to it sees the same one. Otherwise it asks the user. A majority would not do: two of three nodes without the mount look like one of three.
 
-**Test.** `test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share` in `tests/cli/test_job_mounts.py`.
+**Test.** `test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share` in `tests/cli/jobs/test_job_mounts.py`.

@@ -7,4 +7,4 @@ Elsewhere the removed files keep their room until it ends. A budget does not cou
 
 **No fix yet.** A refusal would bar the weights of the largest live runs, also where the disk has room to spare.
 
-**Test.** The second case of `test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint` in `tests/cli/test_slow_readers.py` is expected to fail.
+**Test.** The second case of `test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint` in `tests/cli/results/test_slow_readers.py` is expected to fail.

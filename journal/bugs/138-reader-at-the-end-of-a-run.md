@@ -11,4 +11,4 @@ report for damage.
 **Fix.** It reads report, mark and record in the reverse of the order in which they are written, which needs no second
 try. A report counts as missing only if no command is alive.
 
-**Test.** `tests/cli/test_whole_exports.py`: the last two tests, which hold a process with a lease on a file.
+**Test.** `tests/cli/results/test_whole_exports.py`: the last two tests, which hold a process with a lease on a file.

@@ -11,4 +11,4 @@ had named, and the key was skipped.
 is called `edges_N_set.csv`, and a branch takes that copy where its file still has the given name. An origin of 0.4.0
 has not kept this: a branch from it is still refused by name, until the `--set` is repeated.
 
-**Test.** `tests/cli/test_stored_edges.py`: `test_a_branch_keeps_the_edge_file_that_its_origin_was_set_to`.
+**Test.** `tests/cli/models/test_stored_edges.py`: `test_a_branch_keeps_the_edge_file_that_its_origin_was_set_to`.

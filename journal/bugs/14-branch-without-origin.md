@@ -11,5 +11,5 @@
 the branch that it gets from the others. Only a machine that lacks both the origin and the file of `--model` goes by the
 others' word.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_branch_without_an_origin_stays_a_branch`,
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_branch_without_an_origin_stays_a_branch`,
 `test_a_machine_with_another_branch_is_turned_away`.

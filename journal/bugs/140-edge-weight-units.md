@@ -11,4 +11,4 @@ neuron.
 on with the network that it began with.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `TheUnitOfTheWeightsMustBeTheirTargets`, which also holds each file to
-its old rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
+its old rows under the rules of 0.4.0. `tests/cli/models/test_stored_edges.py` goes on with a folder of that release.

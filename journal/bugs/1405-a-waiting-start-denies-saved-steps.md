@@ -8,4 +8,4 @@
 
 **Fix.** There is no progress line during that wait, which has its own.
 
-**Test.** `a_start_that_waits_for_its_witness_denies_no_saved_step` in `tests/cli/test_witness.py`.
+**Test.** `a_start_that_waits_for_its_witness_denies_no_saved_step` in `tests/cli/witness/test_witness.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The manual has it, and the refusal names `--evict-after never`. That also serves a run of 0.8.2 on such machines. The script is not refused, since it is safe as it is.
 
-**Test.** `machines_that_share_no_folder_run_without_a_witness` in `tests/cli/test_witness.py` checks the advice.
+**Test.** `machines_that_share_no_folder_run_without_a_witness` in `tests/cli/witness/test_witness.py` checks the advice.

@@ -15,4 +15,4 @@ The path as it was typed would also cover nodes that have the folder in differen
 
 **What remains.** The record is not found under another absolute path, or if the first command had no `--resume`. `promises.md` says so.
 
-**Test.** `a_repeated_command_that_finds_only_empty_disks_begins_anew_only_at_the_users_word` in `tests/cli/test_witness.py`.
+**Test.** `a_repeated_command_that_finds_only_empty_disks_begins_anew_only_at_the_users_word` in `tests/cli/witness/test_witness.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `branch` reads the origin's record, and needs `--accept-lost-steps` or `--from-step` if that names a later step. If the witness is out of reach, as for results on a laptop, it says so and goes on. A branch takes nothing from its origin.
 
-**Test.** `test_a_branch_from_old_disks_needs_the_users_word` in `tests/cli/test_witness.py`.
+**Test.** `test_a_branch_from_old_disks_needs_the_users_word` in `tests/cli/witness/test_witness.py`.

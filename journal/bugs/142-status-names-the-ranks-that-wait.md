@@ -9,4 +9,4 @@
 **Fix.** The `Deputy` of bug 109 refreshes it. Rank 0 lists the notes and names all missing ranks; the others look only for rank 0's, so nothing grows
 with the square.
 
-**Test.** `tests/cli/test_job_starts.py`: `status_names_the_rank_that_is_late_for_the_rendezvous`.
+**Test.** `tests/cli/jobs/test_job_starts.py`: `status_names_the_rank_that_is_late_for_the_rendezvous`.

@@ -10,4 +10,4 @@
 
 Files with the same mark cannot be told from edits of each other. So if one differs from the origin's file in a value that the origin still has, that is taken as the user's edit.
 
-**Test.** `AnAncestorsCopyUndoesNoOption...` in `tests/model/whole_model_test.cpp`, and the drawn chain in `tests/cli/test_branch_files.py`.
+**Test.** `AnAncestorsCopyUndoesNoOption...` in `tests/model/whole_model_test.cpp`, and the drawn chain in `tests/cli/branches/test_branch_files.py`.

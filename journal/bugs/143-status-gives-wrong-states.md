@@ -11,5 +11,5 @@ starts leaves the last report in place.
 **Fix.** Processes of an earlier generation are ignored (bug 106). A survivor is `waiting` until the recovery ends. A stop's report no
 longer counts if the processes of a later command failed before they joined, unless that command was refused.
 
-**Test.** `tests/cli/test_majorities.py`: `an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder`.
-`tests/cli/test_slow_starts.py`: `a_resume_that_times_out_has_failed` and `survivors_wait_while_a_recovery_lasts`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder`.
+`tests/cli/machines/test_slow_starts.py`: `a_resume_that_times_out_has_failed` and `survivors_wait_while_a_recovery_lasts`.

@@ -11,5 +11,5 @@ format 1 were not read.
 byte that stands for their folder. A start gives up a lock or status file that it shares with another folder, and makes
 its own. Format 1 is read. Beside an original that an earlier release is running, a copy still seems in use.
 
-**Test.** `tests/cli/test_copied_folders.py`: `test_a_copy_by_hard_links_is_a_folder_of_its_own`;
+**Test.** `tests/cli/folders/test_copied_folders.py`: `test_a_copy_by_hard_links_is_a_folder_of_its_own`;
 `Status.ALiveRankOfTheFirstFormatIsSeen`.

@@ -8,4 +8,4 @@
 
 **Fix.** A reader writes nothing into the run's folder. It copies the checkpoint to `$TMPDIR` and closes the run's files before its first row. Leaving the links out of the count would have hidden room that a quota still counts.
 
-**Test.** `test_a_slow_reader_takes_none_of_a_live_runs_room` in `tests/cli/test_slow_readers.py`.
+**Test.** `test_a_slow_reader_takes_none_of_a_live_runs_room` in `tests/cli/results/test_slow_readers.py`.

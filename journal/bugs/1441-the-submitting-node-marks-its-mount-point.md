@@ -9,4 +9,4 @@
 **Fix.** The exception is gone: [two nodes or the user](../shared-folder-of-a-job.md) make the mark. Without one, the script asks for it and exits with 2 before it starts a rank.
 It used to leave the refusal to the ranks, and a job of two nodes of which one hung then waited for its time limit.
 
-**Tests.** `test_no_run_begins_in_a_folder_that_only_one_node_sees_even_if_it_has_submitted_the_job` and `test_a_job_of_two_asks_for_the_mark_if_one_node_hangs` in `tests/cli/test_job_mounts.py`.
+**Tests.** `test_no_run_begins_in_a_folder_that_only_one_node_sees_even_if_it_has_submitted_the_job` and `test_a_job_of_two_asks_for_the_mark_if_one_node_hangs` in `tests/cli/jobs/test_job_mounts.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It looks at all of the run's names, at any depth. Only the files of checkpoints and the record are left to their own copies.
 
-**Test.** `test_so_does_a_machine_with_a_broken_inode_further_down` in `tests/cli/test_broken_folders.py`.
+**Test.** `test_so_does_a_machine_with_a_broken_inode_further_down` in `tests/cli/disks/test_broken_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [1440](1440-a-reader-stops-a-run-in-its-budget.md). The copy has no name, so the kernel frees it, and the child is gone.
 
-**Test.** `test_a_reader_that_is_killed_with_all_its_processes_leaves_nothing` in `tests/cli/test_slow_readers.py`.
+**Test.** `test_a_reader_that_is_killed_with_all_its_processes_leaves_nothing` in `tests/cli/results/test_slow_readers.py`.

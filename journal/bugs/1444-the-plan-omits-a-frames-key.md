@@ -8,4 +8,4 @@
 
 **Fix.** The plan adds 16 bytes for each frame, and a bound for the longer distances between neurons that lie far apart.
 
-**Test.** `test_the_plan_grows_at_least_as_fast_as_the_record_of_few_neurons` in `tests/cli/test_disk_budget.py`.
+**Test.** `test_the_plan_grows_at_least_as_fast_as_the_record_of_few_neurons` in `tests/cli/disks/test_disk_budget.py`.

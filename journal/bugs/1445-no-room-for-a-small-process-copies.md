@@ -8,4 +8,4 @@
 
 **Fix.** Before a save with a budget, the processes tell each other their sizes, and each asks for what it will write.
 
-**Test.** `test_a_process_without_synapses_has_room_for_its_copy_of_anothers` in `tests/cli/test_disk_budget.py`.
+**Test.** `test_a_process_without_synapses_has_room_for_its_copy_of_anothers` in `tests/cli/disks/test_disk_budget.py`.

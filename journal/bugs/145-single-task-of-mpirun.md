@@ -9,4 +9,4 @@
 **Fix.** A single task of `mpirun` is a rank, unless it is asked for more `--processes`. It starts MPI only on request, since a task can do so only
 once, and a script may simulate many times.
 
-**Test.** `tests/cli/test_tasks.py`: `a_single_task_of_mpirun_is_a_rank`.
+**Test.** `tests/cli/jobs/test_tasks.py`: `a_single_task_of_mpirun_is_a_rank`.

@@ -9,4 +9,4 @@
 **Fix.** A branch refuses a new sign of `Wmax` for a type that is in use. It goes by the two models and reads no weights, so it also refuses if all of them are still 0.
 The [judgement](../one-judgement.md) asks the same of a stored branch and its `saved-with.toml`. A branch of such a branch takes the reason from its origin, if that is in place.
 
-**Test.** `tests/cli/test_branch_signs.py`, with branches that 0.8.2 wrote.
+**Test.** `tests/cli/branches/test_branch_signs.py`, with branches that 0.8.2 wrote.

@@ -24,7 +24,7 @@ rank, and one that is only slow is named too. Under `srun` or `mpirun`, what a r
 
 **Evictions** do not look at names: they need a launcher, or one rank, to be silent for all of `--evict-after` (bugs 106, 179 and 243).
 
-**Tests.** `tests/cli/test_starved_ranks.py`, in which busy loops take a rank's core, with the expected failure
+**Tests.** `tests/cli/machines/test_starved_ranks.py`, in which busy loops take a rank's core, with the expected failure
 `a_rank_that_gets_no_core_is_not_named_beside_a_paused_one`, which shows the case that was tried, as the launcher keeps its core;
 `LargeRuns.NameThePausedRankSoonAfterTheirOwnPauses`.
 `the_silences_of_different_ranks_cost_no_save` failed in one of two tries without the fix.

@@ -12,6 +12,6 @@ new branch also mixes it into the digest of its checkpoints and segments, so the
 `run.json` beside them. Stored branches keep their digest, and there a subfolder is told apart by its run's id. One of
 0.4.0 that has also lost its `run.json` cannot be told apart.
 
-**Test.** `tests/cli/test_identity.py`: `test_resuming_takes_only_the_very_same_run`,
+**Test.** `tests/cli/folders/test_identity.py`: `test_resuming_takes_only_the_very_same_run`,
 `test_a_stored_branch_is_known_by_its_restarts_too`, `test_no_run_takes_the_files_of_another_below_it`,
 `test_a_machine_with_another_branch_is_turned_away`.

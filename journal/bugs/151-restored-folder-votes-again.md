@@ -36,7 +36,7 @@ a virtual machine's snapshot takes it back too.
 **Beyond any fix.** A virtual machine that is put back together with its running memory is the same machine at an earlier time, which the argument above
 makes equal to one that was paused. That is more than an old disk.
 
-**Test.** `tests/cli/test_old_disks.py`; `a_folder_from_before_an_eviction_makes_no_majority` in `test_majorities.py`;
+**Test.** `tests/cli/witness/test_old_disks.py`; `a_folder_from_before_an_eviction_makes_no_majority` in `test_majorities.py`;
 `Agreement.AMachineThatHasMissedAnEpochMakesNoBareMajority`; `HistoryFile.*`. `generation_simulation` now draws reboots and old disks, and catches the planted
 `old-disk-votes-in-full`.
 

@@ -10,4 +10,4 @@ and recomputed from step 0.
 **Fix.** A member that is alone in the folder's lock when all have met removes the other machines' files. A folder that
 0.4.0 has left in this state needs `--host-index` once.
 
-**Test.** `tests/cli/test_machine_files.py`: `test_a_folder_seeded_from_another_machine_remembers_its_new_place`.
+**Test.** `tests/cli/folders/test_machine_files.py`: `test_a_folder_seeded_from_another_machine_remembers_its_new_place`.

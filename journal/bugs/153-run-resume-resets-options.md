@@ -9,4 +9,4 @@ refused over options that nobody gave.
 
 **Fix.** With `--resume` they stay defaults, which count only if the run is new on all machines.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_new_machine_with_run_and_resume_keeps_the_stored_options`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_new_machine_with_run_and_resume_keeps_the_stored_options`.

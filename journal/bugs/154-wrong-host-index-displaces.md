@@ -9,5 +9,5 @@
 **Fix.** A launcher whose ranks run calls every newcomer back at the address of that place (see bug 52). If another process answers there,
 the newcomer exits with 3 and a hint, and has changed nothing. If none does within a second, it is let in as before.
 
-**Test.** `Callers.OneThatClaimsAnothersRankIsDisplaced`, and `tests/cli/test_wrong_index.py` for the program. Both fail if a caller with the same list
+**Test.** `Callers.OneThatClaimsAnothersRankIsDisplaced`, and `tests/cli/machines/test_wrong_index.py` for the program. Both fail if a caller with the same list
 is not called back.

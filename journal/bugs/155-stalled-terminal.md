@@ -8,4 +8,4 @@
 
 **Fix.** They skip a line while the console takes no output (`mention`). The last lines still wait for it, and notices are kept (bug 213).
 
-**Test.** `tests/cli/test_majorities.py`: `a_terminal_that_takes_no_output_holds_nothing_up`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_terminal_that_takes_no_output_holds_nothing_up`.

@@ -11,5 +11,5 @@ weights by another factor.
 has gone further. A
 stored branch's machines compare the gains in their `saved-with.toml`, so one that 0.4.0 has mixed is refused on its hosts.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_machine_with_another_branch_is_turned_away`.
-`tests/cli/test_upgraded_clusters.py`: `test_a_branch_whose_machines_differed_does_not_go_on`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_machine_with_another_branch_is_turned_away`.
+`tests/cli/releases/test_upgraded_clusters.py`: `test_a_branch_whose_machines_differed_does_not_go_on`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is split at the first one after the longest name that fits.
 
-**Test.** `tests/cli/test_unusual_names.py`.
+**Test.** `tests/cli/models/test_unusual_names.py`.

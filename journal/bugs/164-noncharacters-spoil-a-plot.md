@@ -8,4 +8,4 @@
 
 **Fix.** A plot shows U+FFFD in their place.
 
-**Test.** `tests/cli/test_unusual_names.py`.
+**Test.** `tests/cli/models/test_unusual_names.py`.

@@ -12,4 +12,4 @@ checked again, and taken back, since a mark counts by its name. The run then exi
 for each change of a name, and ends a run whose `lock` is removed, which no longer keeps others out. Paths through the
 open folder would let a moved run go on, but every message would name them.
 
-**Test.** `tests/cli/test_copied_folders.py`: `test_a_live_run_never_writes_into_the_next_folder_of_its_name`.
+**Test.** `tests/cli/folders/test_copied_folders.py`: `test_a_live_run_never_writes_into_the_next_folder_of_its_name`.

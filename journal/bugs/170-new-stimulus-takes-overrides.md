@@ -10,4 +10,4 @@
 **Fix.** Those are paired only if nothing but the name differs, so a mere renaming still keeps the overrides and the
 noise.
 
-**Test.** `tests/cli/test_branch_stimuli.py`.
+**Test.** `tests/cli/branches/test_branch_stimuli.py`.

@@ -9,4 +9,4 @@ and its advice led to `--accept-lost-steps`. A branch left out the last machines
 
 **Fix.** No disk that may be needed becomes a spare, unless the user raises `--spares`. The run then works with more machines until the next fault. A branch judges by its origin's marks.
 
-**Test.** `tests/cli/test_spares.py`: `test_no_disk_with_the_saved_state_is_left_out_of_a_start`.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_no_disk_with_the_saved_state_is_left_out_of_a_start`.

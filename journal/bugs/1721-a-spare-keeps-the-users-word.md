@@ -9,4 +9,4 @@ a second witness unasked, so both sides of a cut could have reported saves. A st
 
 **Fix.** It also drops them once it hears that the run goes on without it.
 
-**Test.** `tests/cli/test_spares.py`: `test_a_spare_does_not_keep_the_users_word_for_later`.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_a_spare_does_not_keep_the_users_word_for_later`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes each kept folder's states as it does the run's.
 
-**Test.** `tests/cli/test_gather.py`: `test_kept_checkpoints_outlast_the_folders_that_they_were_gathered_from`.
+**Test.** `tests/cli/folders/test_gather.py`: `test_kept_checkpoints_outlast_the_folders_that_they_were_gathered_from`.

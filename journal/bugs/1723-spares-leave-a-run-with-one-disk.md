@@ -9,4 +9,4 @@ against promise 5. A start did the same if its spare had the only other disk.
 
 **Fix.** A machine that waits outside says whose folder it shares. A start keeps one machine with another disk at work.
 
-**Test.** `tests/cli/test_spares.py`: `test_a_returned_spare_does_not_leave_the_run_with_one_disk` and the next.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_a_returned_spare_does_not_leave_the_run_with_one_disk` and the next.

@@ -8,4 +8,4 @@
 
 **Fix.** The last one does not, nor one after a request to stop.
 
-**Test.** `tests/cli/test_spares.py`: `test_no_machine_is_taken_in_after_the_last_save`.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_no_machine_is_taken_in_after_the_last_save`.

@@ -8,4 +8,4 @@
 
 **Fix.** It stores that id as the `witness_key` of its `run.json`. The id itself would keep a corrected `run` out of the folder, if the working machines refuse their start.
 
-**Test.** `tests/cli/test_spares.py`: `test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing`.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing`.

@@ -8,4 +8,4 @@
 
 **Fix.** Until then, it takes this machine's own.
 
-**Test.** `tests/cli/test_spares.py`: `test_the_list_that_a_failed_start_prints_has_its_own_spares_and_racks`.
+**Test.** `tests/cli/evictions/test_spares.py`: `test_the_list_that_a_failed_start_prints_has_its_own_spares_and_racks`.

@@ -8,4 +8,4 @@
 
 **Fix.** A subfolder that cannot be listed holds no leaver.
 
-**Test.** `tests/cli/test_machine_files.py`: `test_a_subfolder_that_cannot_be_listed_is_passed_over`.
+**Test.** `tests/cli/folders/test_machine_files.py`: `test_a_subfolder_that_cannot_be_listed_is_passed_over`.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks its clock whether it has slept (bug 54). One that was only cut off is kept out by being called back (bug 154).
 
-**Test.** `tests/cli/test_slow_starts.py`: `a_replacement_with_a_slow_clock_and_a_slow_start_rejoins`.
+**Test.** `tests/cli/machines/test_slow_starts.py`: `a_replacement_with_a_slow_clock_and_a_slow_start_rejoins`.

@@ -8,4 +8,4 @@
 
 **Fix.** A reader starts at most one thread for each GB of that limit. If it cannot start them, as under `ulimit -u`, it decodes on the caller's thread.
 
-**Test.** `tests/cli/test_long_record.py`: `test_readers_do_without_threads_that_they_cannot_have`.
+**Test.** `tests/cli/saving/test_long_record.py`: `test_readers_do_without_threads_that_they_cannot_have`.

@@ -11,4 +11,4 @@ SIGTERM yet.
 **Fix.** An element is named as `ARRAY_TASK`. The script requeues only if Slurm says that the job is running, or has met its time limit. A `scancel`
 in the milliseconds between that answer and the requeue is still undone: Slurm has no conditional requeue.
 
-**Test.** `tests/cli/test_job_script.py`: `a_warned_job_requeues_only_itself` and `a_cancelled_job_stays_cancelled`.
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_warned_job_requeues_only_itself` and `a_cancelled_job_stays_cancelled`.

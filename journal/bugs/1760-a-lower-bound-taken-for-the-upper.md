@@ -8,4 +8,4 @@
 
 **Fix.** `CompiledRule::range` has both ends. An end is open unless `min`, `max` or a comparison holds the weight from that side.
 
-**Test.** `NestmlSynapse.ALowerBoundIsNoUpperOne`, and `test_a_normalization_takes_no_lower_bound_for_an_upper_one` in `tests/cli/test_nestml.py`.
+**Test.** `NestmlSynapse.ALowerBoundIsNoUpperOne`, and `test_a_normalization_takes_no_lower_bound_for_an_upper_one` in `tests/cli/models/test_nestml.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The callers count, once each.
 
-**Test.** `test_a_run_with_dopamine_counts_each_spike_once` in `tests/cli/test_vitals.py`.
+**Test.** `test_a_run_with_dopamine_counts_each_spike_once` in `tests/cli/results/test_vitals.py`.

@@ -10,4 +10,4 @@ their signs were as old as its own pause.
 
 **Fix.** A launcher gives its ranks 2 s from its own start or waking, and the count allows one more tick.
 
-**Test.** `Agreement.AMachineIsGivenAllItsTime` for the count. `tests/cli/test_majorities.py`: `a_machine_that_wakes_in_time_stays`.
+**Test.** `Agreement.AMachineIsGivenAllItsTime` for the count. `tests/cli/evictions/test_majorities.py`: `a_machine_that_wakes_in_time_stays`.

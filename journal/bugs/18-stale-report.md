@@ -10,4 +10,4 @@
 **Fix.** It compares the report's model and duration with `run.json`, and its steps with the mark. It does not demand an
 `.ended` mark at the last step, since a recovery during the farewell writes a `.running` one, and all is safe by then.
 
-**Test.** `tests/cli/test_copied_folders.py`: `test_an_old_report_does_not_finish_an_extension` and the two after it.
+**Test.** `tests/cli/folders/test_copied_folders.py`: `test_an_old_report_does_not_finish_an_extension` and the two after it.

@@ -8,4 +8,4 @@
 
 **Fix.** Both are errors before the mark, so the step is kept when the run goes on. A failed listing still passes if the disk has parts of that state in its other folder, since a run may live with one broken folder. The kept step then has one copy less.
 
-**Test.** `tests/cli/test_kept_checkpoints.py`: `test_a_failed_listing_costs_no_kept_step`.
+**Test.** `tests/cli/branches/test_kept_checkpoints.py`: `test_a_failed_listing_costs_no_kept_step`.

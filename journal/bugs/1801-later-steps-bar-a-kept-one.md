@@ -8,4 +8,4 @@
 
 **Fix.** The `run.json` of the branch says that its step is a kept one, and those guards then do not apply. A damaged folder that has the kept step raises no objection.
 
-**Test.** `tests/cli/test_kept_checkpoints.py`: `test_the_origins_later_steps_do_not_bar_a_kept_one`.
+**Test.** `tests/cli/branches/test_kept_checkpoints.py`: `test_the_origins_later_steps_do_not_bar_a_kept_one`.

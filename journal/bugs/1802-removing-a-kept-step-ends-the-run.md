@@ -8,4 +8,4 @@
 
 **Fix.** An error is ignored if the folder that was being filled is gone.
 
-**Test.** `tests/cli/test_kept_checkpoints.py`: `test_a_step_may_be_removed_while_it_is_being_kept`.
+**Test.** `tests/cli/branches/test_kept_checkpoints.py`: `test_a_step_may_be_removed_while_it_is_being_kept`.

@@ -8,4 +8,4 @@
 
 **Fix.** The branch searches again without a word if a segment of its origin has vanished. That still counts towards the eight damages that end a run.
 
-**Test.** `tests/cli/test_kept_checkpoints.py`: `test_what_a_live_origin_has_merged_is_not_called_damaged`.
+**Test.** `tests/cli/branches/test_kept_checkpoints.py`: `test_what_a_live_origin_has_merged_is_not_called_damaged`.

@@ -9,4 +9,4 @@ timeouts fared likewise.
 
 **Fix.** `machine-N.json` has them too, and wins.
 
-**Test.** `tests/cli/test_machine_files.py`: `test_each_machine_of_a_shared_folder_keeps_its_own_options`.
+**Test.** `tests/cli/folders/test_machine_files.py`: `test_each_machine_of_a_shared_folder_keeps_its_own_options`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a path is stored as an array of bytes.
 
-**Test.** `tests/cli/test_machine_files.py`: `test_paths_need_not_be_utf8`.
+**Test.** `tests/cli/folders/test_machine_files.py`: `test_paths_need_not_be_utf8`.

@@ -9,4 +9,4 @@ plain `resume` on all three then took host 0's.
 
 **Fix.** Of equal revisions, the folder with the latest epoch wins.
 
-**Test.** `tests/cli/test_members.py`: `options_that_never_ran_give_way_to_later_ones`.
+**Test.** `tests/cli/machines/test_members.py`: `options_that_never_ran_give_way_to_later_ones`.

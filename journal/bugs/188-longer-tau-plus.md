@@ -14,5 +14,5 @@ past stages stay in the temporary folder. It costs that one repetition, and from
 since the oldest last spike of a source. NEST keeps those too. Setting the key for all scripts would have been simpler,
 but would let every learning script's checkpoints grow.
 
-**Test.** `tests/data/pynest/longer_tau_plus.py`, beside what NEST prints for it. `tests/cli/test_branch_keys.py` tests the
+**Test.** `tests/data/pynest/longer_tau_plus.py`, beside what NEST prints for it. `tests/cli/branches/test_branch_keys.py` tests the
 key.

@@ -10,5 +10,5 @@ timed out. The next `resume` believed that on both.
 **Fix.** All judge by the latest step that any machine or leaver has saved. A folder in which only earlier releases have
 worked is judged again, whatever the others say.
 
-**Test.** `tests/cli/test_upgraded_clusters.py`: `test_a_wrong_run_is_refused_whichever_disk_is_lost`,
+**Test.** `tests/cli/releases/test_upgraded_clusters.py`: `test_a_wrong_run_is_refused_whichever_disk_is_lost`,
 `test_no_other_machines_verdict_covers_a_wrong_folder`.

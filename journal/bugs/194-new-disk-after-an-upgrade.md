@@ -9,4 +9,4 @@
 **Fix.** With `--resume` it takes a run that an earlier release began from the others, and then checks its command under
 that run's edition. An edge file that only earlier releases accept is refused only if the run is new on all machines.
 
-**Test.** `tests/cli/test_upgraded_clusters.py`: `test_the_same_command_goes_on_with_a_new_disk`.
+**Test.** `tests/cli/releases/test_upgraded_clusters.py`: `test_the_same_command_goes_on_with_a_new_disk`.

@@ -8,4 +8,4 @@
 
 **Fix.** `run.json` says which release began the run, and an added stimulus gets that one's defaults.
 
-**Test.** `tests/cli/test_upgraded_clusters.py`: `test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added`.
+**Test.** `tests/cli/releases/test_upgraded_clusters.py`: `test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added`.

@@ -9,4 +9,4 @@
 **Fix.** It acts only in the branch that gives or changes it. `saved-with.toml` lists the gains and rescalings of
 branches that made no step, and they apply in turn.
 
-**Test.** `tests/cli/test_rescale.py`: the last two tests.
+**Test.** `tests/cli/branches/test_rescale.py`: the last two tests.

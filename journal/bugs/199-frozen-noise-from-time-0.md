@@ -9,4 +9,4 @@ had it.
 
 **Fix.** A `draws.start` of 0 counts as step 1 for noise.
 
-**Test.** `tests/cli/test_draws.py`: `test_noise_from_time_0_is_repeated_too`.
+**Test.** `tests/cli/models/test_draws.py`: `test_noise_from_time_0_is_repeated_too`.

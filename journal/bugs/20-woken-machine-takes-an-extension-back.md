@@ -17,5 +17,5 @@ the last moment would then have looked like an old disk. A revision from the clo
 A seeded test then found that an empty machine could take a sleeper's terms again at each restart, since only it had been told. One that
 leaves now passes the news on.
 
-**Test.** `Agreement.NoSleeperImposesTheTermsOfAnEarlierCommand`. `tests/cli/test_members.py`: `a_woken_machine_takes_no_extension_back` and
+**Test.** `Agreement.NoSleeperImposesTheTermsOfAnEarlierCommand`. `tests/cli/machines/test_members.py`: `a_woken_machine_takes_no_extension_back` and
 `a_woken_launcher_in_the_same_list_takes_no_extension_back`.

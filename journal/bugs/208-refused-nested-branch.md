@@ -8,5 +8,5 @@
 
 **Fix.** The list has it.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_refused_branch_of_a_branch_leaves_no_folder`, whose branch has every
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_refused_branch_of_a_branch_leaves_no_folder`, whose branch has every
 kind of file.

@@ -8,4 +8,4 @@
 
 **Fix.** Checkpoints, segments and marks count by their names, and beside them so does a damaged `run.json`.
 
-**Test.** `tests/cli/test_upgraded_clusters.py`: `test_a_disk_of_an_early_release_rejoins_with_every_file_damaged`.
+**Test.** `tests/cli/releases/test_upgraded_clusters.py`: `test_a_disk_of_an_early_release_rejoins_with_every_file_damaged`.

@@ -11,4 +11,4 @@ report asked only whether it had a digest itself.
 **Fix.** The ranks also count those that have none, and the digest is left out unless all have one. Recomputing the whole run for a figure
 of the report was not worth it.
 
-**Test.** `tests/cli/test_endings.py`: `a_rank_that_ends_without_its_weights_spoils_no_digest` holds the report's sync during the kill.
+**Test.** `tests/cli/saving/test_endings.py`: `a_rank_that_ends_without_its_weights_spoils_no_digest` holds the report's sync during the kill.

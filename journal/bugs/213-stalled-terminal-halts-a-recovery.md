@@ -9,4 +9,4 @@
 **Fix.** They go through an `Outbox`, which keeps them while the console takes no output. The monitor's thread says them later, or the rank does as it
 ends. A rank that is killed before then takes them with it.
 
-**Test.** `tests/cli/test_majorities.py`: `a_recovery_goes_on_while_the_terminal_takes_no_output`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_recovery_goes_on_while_the_terminal_takes_no_output`.

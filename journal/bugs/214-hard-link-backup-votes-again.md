@@ -10,5 +10,5 @@
 file has no vote. The change time would not do: making the backup changes it, so every backup would cost the machine its vote. A restore that gives the link a
 new time, or moves the very folder back, is like a snapshot (bug 151).
 
-**Test.** `tests/cli/test_majorities.py`: `a_folder_from_before_an_eviction_makes_no_majority`, and `a_backup_by_hard_links_costs_no_vote` for the cost.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_folder_from_before_an_eviction_makes_no_majority`, and `a_backup_by_hard_links_costs_no_vote` for the cost.
 The test of what remains of bug 151 had stood in for a snapshot with hard links, and now also undoes the mark.

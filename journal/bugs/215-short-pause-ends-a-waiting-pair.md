@@ -14,5 +14,5 @@ After a longer one, or beside an empty or copied disk, the machine exits as befo
 The limit is there for snapshots, which look like the machine's own disk. Steps can go back only if a successor started within those 5 s, and the
 other disk is then put back from a snapshot without removing `generation-N.json` (bug 151).
 
-**Test.** `tests/cli/test_members.py`: `a_short_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk`, and for the limits
+**Test.** `tests/cli/machines/test_members.py`: `a_short_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk`, and for the limits
 `a_copied_disk_vouches_for_no_pause` and `a_disk_that_may_be_a_snapshot_vouches_for_no_long_pause`.

@@ -14,5 +14,5 @@ and anything beyond it is judged again. Telling the files apart by their epochs 
 is present at the upgrade has no known place in the order. It costs one opened file for each epoch, and a run is also
 refused if only its unsaved steps were wrong.
 
-**Test.** `tests/cli/test_earlier_releases.py`: `test_a_wrong_run_is_known_without_its_mark`,
+**Test.** `tests/cli/releases/test_earlier_releases.py`: `test_a_wrong_run_is_known_without_its_mark`,
 `test_wrong_files_that_come_back_after_the_upgrade_are_judged`.

@@ -8,4 +8,4 @@
 
 **Fix.** After a SIGTERM, only the reason `TimeLimit` requeues. The script also asks its step to save and stop, since the signal may have been for it alone.
 
-**Test.** `tests/cli/test_job_script.py`: `a_job_whose_script_is_told_to_end_saves_and_ends`.
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_job_whose_script_is_told_to_end_saves_and_ends`.

@@ -8,4 +8,4 @@
 
 **Fix.** The count is the run's: a machine without a history for its list takes it from the `generation-N.json` that its folder has.
 
-**Test.** `tests/cli/test_members.py`: `a_backup_from_before_a_change_of_the_list_throws_nobody_out`.
+**Test.** `tests/cli/machines/test_members.py`: `a_backup_from_before_a_change_of_the_list_throws_nobody_out`.

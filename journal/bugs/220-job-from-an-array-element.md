@@ -8,4 +8,4 @@
 
 **Fix.** The script takes the name from the row of `squeue` that has its `SLURM_JOB_ID`.
 
-**Test.** `tests/cli/test_job_script.py`: `a_warned_job_requeues_only_itself`. Its stand-in for `squeue` now lists rows.
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_warned_job_requeues_only_itself`. Its stand-in for `squeue` now lists rows.

@@ -8,4 +8,4 @@
 
 **Fix.** Every rank looks at the modification time of the notes' folder, which costs no listing.
 
-**Test.** `tests/cli/test_job_starts.py`: `the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks`.
+**Test.** `tests/cli/jobs/test_job_starts.py`: `the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks`.

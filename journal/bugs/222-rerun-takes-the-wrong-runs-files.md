@@ -10,7 +10,7 @@ checkpoint, and readers could give the old spikes.
 **Fix.** Both are mixed with a constant if 0.5 or later began the run, so the checks against other models' files apply.
 That also sets two such origins apart. An earlier release's mark, which has no label, is known by its format version.
 
-**Test.** `test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it` in `tests/cli/test_earlier_releases.py`.
+**Test.** `test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it` in `tests/cli/releases/test_earlier_releases.py`.
 
 That test failed now and then: the label was read from the latest mark and the format from the highest, which differ if the older run has drawn the later epoch. Both now come from the latest,
 as `test_a_branch_names_the_cause_whichever_runs_mark_is_the_latest` shows.

@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the report only if it can read it. Two other such calls, for a model file and for `model/`, no longer throw.
 
-**Test.** `test_a_report_that_cannot_be_examined_is_replaced` in `tests/cli/test_identity.py`.
+**Test.** `test_a_report_that_cannot_be_examined_is_replaced` in `tests/cli/folders/test_identity.py`.

@@ -9,4 +9,4 @@
 **Fix.** Rank 0 counts as soon as any rank is ready, and says for whom the job waits. While all ranks read, none waits for another, so no limit
 applies, as for a lone command and in 0.4.0. `status` shows `building`, as it does for any rank that only takes longer.
 
-**Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_finishes_loading_ends_the_job`.
+**Test.** `tests/cli/jobs/test_job_starts.py`: `a_rank_that_never_finishes_loading_ends_the_job`.

@@ -8,4 +8,4 @@
 
 **Fix.** Those of PMI-2 are ignored too if `PMI_JOBID` names another step.
 
-**Test.** `tests/cli/test_slurm.py`: `a_step_without_mpi_ignores_that_of_the_step_above`.
+**Test.** `tests/cli/jobs/test_slurm.py`: `a_step_without_mpi_ignores_that_of_the_step_above`.

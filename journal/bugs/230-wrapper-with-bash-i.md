@@ -8,4 +8,4 @@
 
 **Fix.** A shell whose command line has a script or a command is not.
 
-**Test.** `tests/cli/test_slurm.py`: `a_wrapper_on_a_terminal_is_a_rank`, and `a_command_in_an_interactive_shell_is_no_rank` for options with values.
+**Test.** `tests/cli/jobs/test_slurm.py`: `a_wrapper_on_a_terminal_is_a_rank`, and `a_command_in_an_interactive_shell_is_no_rank` for options with values.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 216](216-steps-beyond-the-mark.md): only the steps in files of earlier releases are judged.
 
-**Test.** `test_an_old_leaver_does_not_make_this_releases_steps_suspect` in `tests/cli/test_earlier_releases.py`.
+**Test.** `test_an_old_leaver_does_not_make_this_releases_steps_suspect` in `tests/cli/releases/test_earlier_releases.py`.

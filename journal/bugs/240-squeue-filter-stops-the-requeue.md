@@ -10,4 +10,4 @@ yes.
 
 **Fix.** It asks without any `SQUEUE_*`, and five times within 15 s. With no answer even then it does not requeue, and says why.
 
-**Test.** `tests/cli/test_job_script.py`: `a_requeue_depends_neither_on_the_users_squeue_nor_on_one_answer`.
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_requeue_depends_neither_on_the_users_squeue_nor_on_one_answer`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of bug 218.
 
-**Test.** `tests/cli/test_job_script.py`: `a_job_whose_script_is_told_to_end_saves_and_ends`.
+**Test.** `tests/cli/jobs/test_job_script.py`: `a_job_whose_script_is_told_to_end_saves_and_ends`.

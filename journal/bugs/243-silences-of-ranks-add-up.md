@@ -11,4 +11,4 @@ later than before, by less than `--evict-after` and 2 s.
 
 A SIGTERM added up their silences too; see bug 147.
 
-**Test.** `tests/cli/test_majorities.py`: `ranks_that_are_paused_by_turns_keep_their_machine`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `ranks_that_are_paused_by_turns_keep_their_machine`.

@@ -22,6 +22,6 @@ There is nothing to save yet. The cost is that the tasks' scripts end too. A con
 
 A rank of a plain `run` that starts after the others have left may be refused instead, as under `srun`: the folder holds a run by then.
 
-**Test.** `tests/cli/test_job_starts.py`: `a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich`,
+**Test.** `tests/cli/jobs/test_job_starts.py`: `a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich`,
 `a_signal_at_the_rendezvous_stops_a_contained_rank_that_has_yet_to_start` and
 `a_signal_at_the_rendezvous_stops_ranks_that_know_no_name_of_their_job`.

@@ -15,6 +15,6 @@ changed what scripts find in `record/`.
 
 **Cost.** On one disk: twice the record's room, one more sync for each segment, each merge twice, and twice the reading at a recovery and at the end.
 
-**Test.** `tests/cli/test_one_disk.py` harms each file of four runs in turn, and fails with 0.5.0. Also
+**Test.** `tests/cli/saving/test_one_disk.py` harms each file of four runs in turn, and fails with 0.5.0. Also
 `Retention.OnOneDiskAnyFileOfTheRecordMayBeDamagedGoneOrBroken` and `TheRecordIsCopiedOnlyWhileItIsOnOneDisk`. The fault simulation now lets a
 segment rot on a single disk: without the copies, 41 of its 3,000 seeds fail.

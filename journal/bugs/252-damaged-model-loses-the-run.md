@@ -12,4 +12,4 @@ The run does not do that itself: a changed digit may as well be an edit, which `
 
 **Cost.** The first machine stores the model's files twice, edge files included, and reads them once more at each start.
 
-**Test.** `tests/cli/test_one_disk.py`, which follows the message and demands the right record.
+**Test.** `tests/cli/saving/test_one_disk.py`, which follows the message and demands the right record.

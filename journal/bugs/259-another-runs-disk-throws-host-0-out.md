@@ -8,4 +8,4 @@
 
 **Fix.** The run that most folders hold counts, and of equals the first machine's (bug 326). Only a folder of that run can be newer.
 
-**Test.** `test_a_machine_with_a_younger_runs_folder_is_the_one_that_leaves` in `tests/cli/test_identity.py`.
+**Test.** `test_a_machine_with_a_younger_runs_folder_is_the_one_that_leaves` in `tests/cli/folders/test_identity.py`.

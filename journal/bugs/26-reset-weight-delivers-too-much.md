@@ -11,5 +11,5 @@ gain, and rounds no delivery to zero.
 multiplies the learned weights once, at the branch that it names. The gain now only says how large the weights are
 beside the first ones.
 
-**Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/test_rescale.py` tests the
+**Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/branches/test_rescale.py` tests the
 key.

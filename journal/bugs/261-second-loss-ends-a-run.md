@@ -10,4 +10,4 @@
 generation. Its ranks wait anew. The cost: the second machine is then evicted a whole `--evict-after` after the first.
 Prolonging the ranks' timeout was rejected, since a machine that comes and goes could prolong it for ever.
 
-**Test.** `tests/cli/test_majorities.py`: `a_second_loss_during_the_wait_for_an_eviction_ends_no_run`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_second_loss_during_the_wait_for_an_eviction_ends_no_run`.

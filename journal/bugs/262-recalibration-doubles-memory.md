@@ -8,4 +8,4 @@
 
 **Fix.** They drop the wiring first. The cost: a rank whose share stays the same builds anew too.
 
-**Test.** `tests/cli/test_balance.py`: `a_replacement_with_less_memory_makes_no_other_rank_grow`.
+**Test.** `tests/cli/placement/test_balance.py`: `a_replacement_with_less_memory_makes_no_other_rank_grow`.

@@ -9,4 +9,4 @@
 **Fix.** Any rank that has joined a later generation outdates it, also after its end. The hung machine still holds the folder's lock against
 a command with another list, on purpose: it may wake and write.
 
-**Test.** `tests/cli/test_evicted_machines.py`: `one_that_hangs_does_not_show_in_a_shared_folder_after_the_end`.
+**Test.** `tests/cli/evictions/test_evicted_machines.py`: `one_that_hangs_does_not_show_in_a_shared_folder_after_the_end`.

@@ -8,4 +8,4 @@
 
 **Fix.** `RecordWriter` takes a digest for both. Segments without one, as of earlier releases, are refused if they overlap, which those of one record never do.
 
-**Test.** `test_a_reference_that_is_copied_over_another_is_not_read` in `tests/cli/test_mixed_models.py`; `Readers.RefuseTwoWrittenRecordsWithoutADigest`.
+**Test.** `test_a_reference_that_is_copied_over_another_is_not_read` in `tests/cli/folders/test_mixed_models.py`; `Readers.RefuseTwoWrittenRecordsWithoutADigest`.

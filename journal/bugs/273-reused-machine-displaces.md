@@ -10,5 +10,5 @@ up, its leader called that machine, was told that another had its place, and exi
 **Fix.** It also names the run, and a launcher that knows its run believes no other's. Nor does it believe an evicted machine, which may serve a
 copy of the run. A word about other work is no longer reported as another secret.
 
-**Test.** `tests/cli/test_evicted_machines.py`: `one_that_serves_another_run_at_its_old_address_displaces_nobody` and
+**Test.** `tests/cli/evictions/test_evicted_machines.py`: `one_that_serves_another_run_at_its_old_address_displaces_nobody` and
 `a_lost_one_that_serves_another_run_is_evicted_at_a_resume`.

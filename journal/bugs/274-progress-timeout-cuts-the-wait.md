@@ -9,4 +9,4 @@
 **Fix.** The time of an alarm no longer counts, up to `--timeout`. The three waits for a member that loads the model had the same mistake: before
 the ranks start, under MPI, and at the folder's lock. They have no test of their own.
 
-**Test.** `tests/cli/test_majorities.py`: `a_short_progress_timeout_does_not_cut_the_wait_for_an_eviction`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_short_progress_timeout_does_not_cut_the_wait_for_an_eviction`.

@@ -12,4 +12,4 @@ the manual never offered that. A disk's copies go to the disk of the next machin
 
 **Cost.** A stored run with such links goes on only once they are changed. Each start of several processes makes one more empty file on each machine.
 
-**Test.** `tests/cli/test_linked_folders.py`; `Retention.MachinesThatAreNoNeighboursMayLeaveIfOthersShareADisk`.
+**Test.** `tests/cli/folders/test_linked_folders.py`; `Retention.MachinesThatAreNoNeighboursMayLeaveIfOthersShareADisk`.

@@ -9,4 +9,4 @@
 **Fix.** A rank knows for how long others have waited for it while it lacked nothing. From `--progress-timeout` less the time for an eviction, its launcher
 reports it as hung. Evicting after only `--evict-after` was rejected: a rank that is slow is promised the longer limit, and a sync can take minutes.
 
-**Test.** `tests/cli/test_majorities.py`: `a_machine_whose_disk_hangs_is_evicted_before_the_others_give_up`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `a_machine_whose_disk_hangs_is_evicted_before_the_others_give_up`.

@@ -14,4 +14,4 @@ comparison for each addition to a lower plane, which was not timed.
 
 Carrying had first been given up, since a carry of all that a plane holds depends on the order. Narrower planes would only have moved the limit.
 
-**Test.** `tests/cli/test_input_limits.py`, whose three cases 0.5.0 fails, and `tests/base/sum_grid_test.cpp`.
+**Test.** `tests/cli/models/test_input_limits.py`, whose three cases 0.5.0 fails, and `tests/base/sum_grid_test.cpp`.

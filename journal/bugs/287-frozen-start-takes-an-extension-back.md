@@ -11,4 +11,4 @@ and put its own command's duration in place.
 is older than it, exits with 3. Only ages travel, so the machines' clocks need not agree. The cost: a calendar that was set back can dismiss a
 machine with an old disk once. A virtual machine that is frozen together with its clock cannot know its age.
 
-**Test.** `tests/cli/test_evicted_machines.py`: `one_that_froze_in_its_start_imposes_no_old_options`.
+**Test.** `tests/cli/evictions/test_evicted_machines.py`: `one_that_froze_in_its_start_imposes_no_old_options`.

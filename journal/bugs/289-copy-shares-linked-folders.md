@@ -12,4 +12,4 @@ A moved folder finds none there. The note is not in the linked folder, which sev
 
 [Bug 334](334-small-remains-in-folders.md) has the copies that this did not tell.
 
-**Test.** `test_a_copy_never_writes_into_its_originals_files` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_a_copy_never_writes_into_its_originals_files` in `tests/cli/folders/test_linked_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They say that the mark is lost. `resume` writes it again, without simulating.
 
-**Test.** `test_a_lost_mark_is_not_taken_for_a_run_without_checkpoints` in `tests/cli/test_one_disk.py`.
+**Test.** `test_a_lost_mark_is_not_taken_for_a_run_without_checkpoints` in `tests/cli/saving/test_one_disk.py`.

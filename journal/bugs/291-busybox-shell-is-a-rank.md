@@ -8,4 +8,4 @@
 
 **Fix.** The applet's name is passed over.
 
-**Test.** `tests/cli/test_slurm.py`: `a_command_in_the_shell_of_busybox_is_no_rank`, with a stand-in. BusyBox 1.35 itself was tried before and after.
+**Test.** `tests/cli/jobs/test_slurm.py`: `a_command_in_the_shell_of_busybox_is_no_rank`, with a stand-in. BusyBox 1.35 itself was tried before and after.

@@ -9,4 +9,4 @@
 **Fix.** With `--evict-after` it rests while any is, up to `--progress-timeout`, since that one may make the majority. A majority that stands without it
 still evicts it in time.
 
-**Test.** `tests/cli/test_slow_starts.py`: `a_slow_reader_that_makes_the_majority_is_waited_for_beside_a_dead_machine`.
+**Test.** `tests/cli/machines/test_slow_starts.py`: `a_slow_reader_that_makes_the_majority_is_waited_for_beside_a_dead_machine`.

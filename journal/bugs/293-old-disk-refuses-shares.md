@@ -8,4 +8,4 @@
 
 **Fix.** They are checked against the agreed options alone.
 
-**Test.** `tests/cli/test_old_disks.py`: `an_old_disk_takes_shares_for_the_present_number_of_processes`.
+**Test.** `tests/cli/witness/test_old_disks.py`: `an_old_disk_takes_shares_for_the_present_number_of_processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** A branch's `run.json` has its origin's id. Origins that differ in both id and step are different. At one step they have one state, and stay accepted.
 
-**Test.** `test_a_machine_with_a_longer_run_of_the_origins_model_is_turned_away` in `tests/cli/test_identity.py`.
+**Test.** `test_a_machine_with_a_longer_run_of_the_origins_model_is_turned_away` in `tests/cli/folders/test_identity.py`.

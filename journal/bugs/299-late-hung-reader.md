@@ -10,4 +10,4 @@ So they did if it hung while it loaded the model, after it had met them.
 **Fix.** A launcher whose ranks run also counts for how long another has had no working ranks, whatever else that says. A few seconds before the
 timeout, such a machine is evicted. It does not lead meanwhile, so that somebody has been counting.
 
-**Test.** `tests/cli/test_slow_starts.py`: `a_machine_that_comes_back_late_and_hangs_is_evicted_in_time`.
+**Test.** `tests/cli/machines/test_slow_starts.py`: `a_machine_that_comes_back_late_and_hangs_is_evicted_in_time`.

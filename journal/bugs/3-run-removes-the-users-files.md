@@ -13,5 +13,5 @@ run if it has two of: a lock, stored files, and `model/given.toml`. A marker fil
 folders have none, and it would vouch for files that the user adds later. A folder that keeps only one of the three
 signs beside its `model/` must be removed by hand.
 
-**Test.** `tests/cli/test_foreign_files.py`: `test_a_folder_without_a_run_is_refused_if_a_name_is_taken`,
+**Test.** `tests/cli/folders/test_foreign_files.py`: `test_a_folder_without_a_run_is_refused_if_a_name_is_taken`,
 `test_the_users_files_in_a_runs_folder_stay`.

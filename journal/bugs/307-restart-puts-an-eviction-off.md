@@ -8,4 +8,4 @@
 
 **Fix.** Ranks count as held up for 4 s more, unless they have simulated or written the report.
 
-**Test.** `tests/cli/test_majorities.py`: `restarts_of_ranks_do_not_put_an_eviction_off`.
+**Test.** `tests/cli/evictions/test_majorities.py`: `restarts_of_ranks_do_not_put_an_eviction_off`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check also asks for a mark that holds the last step. Without one, a recovery writes it anew. That costs one listing on two machines.
 
-**Test.** `test_a_mark_that_is_lost_at_the_end_is_written_anew` in `tests/cli/test_marks.py`.
+**Test.** `test_a_mark_that_is_lost_at_the_end_is_written_anew` in `tests/cli/folders/test_marks.py`.

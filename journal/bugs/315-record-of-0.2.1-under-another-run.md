@@ -8,7 +8,7 @@
 
 **Fix.** If the mark has no label, the formats of all the folder's files count.
 
-**Test.** `test_a_record_whose_mark_has_no_content_does_not_pass_for_a_later_runs` in `tests/cli/test_marks.py`.
+**Test.** `test_a_record_whose_mark_has_no_content_does_not_pass_for_a_later_runs` in `tests/cli/folders/test_marks.py`.
 
 **Afterwards.** Another model found that a later release's foreign record passed too, if its mark was empty (bug 350). Without a label, the segments must now have the checkpoints' digest.
 In a folder without checkpoints nothing else can tell. The test is `test_an_empty_mark_does_not_hide_that_the_record_is_another_runs`.

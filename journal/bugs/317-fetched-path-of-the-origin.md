@@ -8,4 +8,4 @@
 
 **Fix.** `run.json` notes that the path was fetched. That machine then takes any path at which no other run lies, and keeps it. Folders that 0.5.0 fetched have no such note; `resume` goes on with them.
 
-**Test.** `test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path` in `tests/cli/test_origins_of_machines.py`.
+**Test.** `test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path` in `tests/cli/branches/test_origins_of_machines.py`.

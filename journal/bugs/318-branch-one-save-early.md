@@ -16,4 +16,4 @@ folder shows that a checkpoint is complete. So the launchers would have to compa
 A refusal needs that change too: it is right only if a disk is missing while another has parts beyond its mark, and no machine knows both. It would also meet every new machine that joins after such a crash.
 Resuming and stopping the origin first avoids it.
 
-**Test.** `test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked` in `tests/cli/test_origins_of_machines.py`, expected to fail.
+**Test.** `test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked` in `tests/cli/branches/test_origins_of_machines.py`, expected to fail.

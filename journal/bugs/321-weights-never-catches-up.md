@@ -9,4 +9,4 @@
 **Fix.** It also tries the checkpoints after the mark's, and takes one if the mark has reached it once its parts are open. It opens the parts by their numbers, before it
 lists their folder. So only the opening itself has to fit between two saves. Reading the mark later would have left two listings.
 
-**Test.** `Readers.OpenACheckpointOfARunThatSavesThriceForEachListing`, `Readers.TakeNoUnsavedCheckpointForALostOne` and `tests/cli/test_slow_readers.py`.
+**Test.** `Readers.OpenACheckpointOfARunThatSavesThriceForEachListing`, `Readers.TakeNoUnsavedCheckpointForALostOne` and `tests/cli/results/test_slow_readers.py`.

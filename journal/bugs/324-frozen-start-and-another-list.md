@@ -9,4 +9,4 @@
 **Fix.** Like the count of commands, they now outlive a change of the list. A machine that has gone on alone writes no history, so there the newest
 epoch in its folder counts, with the time of its record. Taking the epoch itself for a time failed: alone, it only counts up.
 
-**Test.** The two tests of a machine `that_froze_in_its_start` in `tests/cli/test_changed_lists.py`.
+**Test.** The two tests of a machine `that_froze_in_its_start` in `tests/cli/machines/test_changed_lists.py`.

@@ -9,4 +9,4 @@
 **Fix.** The run that most folders hold counts, and the earliest machine only breaks a tie. In a tie nothing tells an earlier try from a younger run's
 folder that was named by mistake; neither side has a majority, so nothing is lost.
 
-**Test.** `test_a_first_disk_from_an_earlier_try_is_the_one_that_leaves` in `tests/cli/test_old_disks.py`.
+**Test.** `test_a_first_disk_from_an_earlier_try_is_the_one_that_leaves` in `tests/cli/witness/test_old_disks.py`.

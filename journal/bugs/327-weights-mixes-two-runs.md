@@ -8,4 +8,4 @@
 
 **Fix.** Before the first row, `run.json` must still name the same run. `traces` and `compare` check that too, when they load the model for a `weight_sampler`.
 
-**Test.** `test_weights_are_never_those_of_the_next_run_of_the_folders_name` in `tests/cli/test_slow_readers.py`.
+**Test.** `test_weights_are_never_those_of_the_next_run_of_the_folders_name` in `tests/cli/results/test_slow_readers.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The claim of a run that was removed before it had saved must be removed too. The refusal names it.
 
-**Test.** `test_two_new_runs_never_share_a_linked_folder` and the test after it, in `tests/cli/test_linked_folders.py`.
+**Test.** `test_two_new_runs_never_share_a_linked_folder` and the test after it, in `tests/cli/folders/test_linked_folders.py`.

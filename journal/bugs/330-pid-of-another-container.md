@@ -8,4 +8,4 @@
 
 **Fix.** A status file names its pid namespace, in a last field that earlier releases pass over. A rank of another namespace is not taken for starved.
 
-**Test.** The test with `another_container` in `tests/cli/test_starved_ranks.py`.
+**Test.** The test with `another_container` in `tests/cli/machines/test_starved_ranks.py`.

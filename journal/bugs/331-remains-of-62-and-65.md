@@ -10,4 +10,4 @@
 
 **Cost.** The first `resume` of such a small run simulates its past once in the reference.
 
-**Test.** `test_a_new_branch_keeps_what_the_models_of_its_old_origins_told`, and `depleted-continued` in `tests/cli/test_earlier_releases.py`.
+**Test.** `test_a_new_branch_keeps_what_the_models_of_its_old_origins_told`, and `depleted-continued` in `tests/cli/releases/test_earlier_releases.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is made only if it is not there.
 
-**Test.** `test_both_links_may_lead_to_one_folder` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_both_links_may_lead_to_one_folder` in `tests/cli/folders/test_linked_folders.py`.

@@ -22,4 +22,4 @@ the folder goes on. Without times of birth, so is a folder after a `chmod -R`.
 
 **What lost.** Comparing a folder's birth with its files' times would spare most upgrades the refusal. But `cp -r` gives a copy new times, and once the original has gone on, the linked files are newer than both.
 
-**Test.** `tests/cli/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py` and of `test_foreign_files.py`, and the tests of copies in `test_linked_folders.py`.
+**Test.** `tests/cli/folders/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py` and of `test_foreign_files.py`, and the tests of copies in `test_linked_folders.py`.

@@ -10,4 +10,4 @@ process, in every epoch.
 **Fix.** Both leave that to another thread. The others hear of the new history only once it is stored. Entering a generation still syncs in line, since nothing
 may be said before it.
 
-**Test.** `tests/cli/test_slow_disks.py`.
+**Test.** `tests/cli/disks/test_slow_disks.py`.

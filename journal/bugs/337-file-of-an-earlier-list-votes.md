@@ -10,4 +10,4 @@ generation. They stopped only because they could not load B's checkpoint without
 **Fix.** A file counts as missing if one of another list in the folder has a later epoch. Files of earlier releases have no epoch, so two of those are judged
 as before.
 
-**Test.** `test_a_file_from_before_another_list_has_no_vote` in `tests/cli/test_changed_lists.py`.
+**Test.** `test_a_file_from_before_another_list_has_no_vote` in `tests/cli/machines/test_changed_lists.py`.

@@ -12,4 +12,4 @@ first column is a main one. Before a first column of labels, `#0,1,2,3,4` could 
 run keeps the old reading, and goes on with the network that it began with.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `ARowThatBeginsLikeACommentIsRefused`, which also holds each file to its
-old rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
+old rows under the rules of 0.4.0. `tests/cli/models/test_stored_edges.py` goes on with a folder of that release.

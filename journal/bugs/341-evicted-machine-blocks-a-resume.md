@@ -8,4 +8,4 @@
 
 **Fix.** Both take them from the history file.
 
-**Test.** `test_one_that_serves_a_copy_of_the_run_displaces_nobody_at_a_resume` in `tests/cli/test_evicted_machines.py`.
+**Test.** `test_one_that_serves_a_copy_of_the_run_displaces_nobody_at_a_resume` in `tests/cli/evictions/test_evicted_machines.py`.

@@ -9,4 +9,4 @@
 **Fix.** Beside the statuses of a later generation, it is that only once a machine of that generation has been started anew. A command that finds nobody in the
 folder removes those statuses anyway.
 
-**Test.** The test with `hangs_in_its_start` in `tests/cli/test_evicted_machines.py`.
+**Test.** The test with `hangs_in_its_start` in `tests/cli/evictions/test_evicted_machines.py`.

@@ -10,4 +10,4 @@ old step.
 **Fix.** Such a folder is believed without a note only if the evicted machines shared it too. Otherwise its machines start like empty ones. The cost: after a
 reboot they wait for the evicted machine, or need a shorter list.
 
-**Test.** The test with `only_if_the_evicted_machine_shared_it` in `tests/cli/test_old_disks.py`.
+**Test.** The test with `only_if_the_evicted_machine_shared_it` in `tests/cli/witness/test_old_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It tries for 2 s. A port that really is another program's is named that much later.
 
-**Test.** `tests/cli/test_busy_ports.py`.
+**Test.** `tests/cli/machines/test_busy_ports.py`.

@@ -11,5 +11,5 @@ ranks hang. The copy had replaced the note in `/dev/shm`.
 **Fix.** A call from any machine whose ranks hang wakes a member. `--progress-timeout` is raised above `--evict-after`, as `--timeout` is. The third is right,
 and the manual now says it: the copy has voted for the same run, so the original is an old disk.
 
-**Test.** `Agreement.AFirstMachineWhoseRanksHangWakesTheOthers`, and `tests/cli/test_slow_disks.py`. The raise takes the edge off bug 274's test, so one
+**Test.** `Agreement.AFirstMachineWhoseRanksHangWakesTheOthers`, and `tests/cli/disks/test_slow_disks.py`. The raise takes the edge off bug 274's test, so one
 without `--evict-after` stands beside it.

@@ -20,7 +20,7 @@ only valid one, and it is taken. Those are the bytes of an ordinary file with tw
 An expected failure in `tests/cli/test_edge_titles.py` shows it.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `TheWordsOfATitleAreNoColumns`, which also holds each file to its old
-rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
+rows under the rules of 0.4.0. `tests/cli/models/test_stored_edges.py` goes on with a folder of that release.
 
 For unknown titles: `TitlesThatMayMakeUpForRowNamesAreRefused` and `tests/cli/test_edge_titles.py`.
 

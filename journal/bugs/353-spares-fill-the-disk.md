@@ -16,4 +16,4 @@ Where all machines see one record, the one that drafts the terms does that, so a
 
 **Cost.** Such a run needs the room before 0.5.1 goes on with it. Without `fallocate`, as on NFS 3, only the free bytes count, and a quota still ends it with 3.
 
-**Test.** `tests/cli/test_tight_disks.py`.
+**Test.** `tests/cli/disks/test_tight_disks.py`.

@@ -11,4 +11,4 @@ and they waited out `--timeout`.
 when it is about to draft, and names an option [that the others do not have](400-waiting-new-first-host-is-dismissed.md). That is the very case of bug 287: an empty first host with a command from before the others' last epoch. Nothing
 tells whether its options are still meant, so it says to give the command again, and the others wait for that.
 
-**Test.** `test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed` in `tests/cli/test_changed_lists.py`.
+**Test.** `test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed` in `tests/cli/machines/test_changed_lists.py`.

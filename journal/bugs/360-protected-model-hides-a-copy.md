@@ -9,4 +9,4 @@
 **Fix.** It is noted in `DIR/run-ID.claim`, and DIR always takes files. The claim in the linked folder would not do: machines whose folders have
 different paths may share that, and would take each other for copies. The open case of bug 334 remains.
 
-**Test.** `test_a_copy_is_refused_although_the_model_folder_takes_no_files` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_a_copy_is_refused_although_the_model_folder_takes_no_files` in `tests/cli/folders/test_linked_folders.py`.

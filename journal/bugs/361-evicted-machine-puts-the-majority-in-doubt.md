@@ -8,4 +8,4 @@
 
 **Fix.** The epoch of a machine that the member knows to be evicted says nothing.
 
-**Test.** `test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote` in `tests/cli/test_changed_lists.py`.
+**Test.** `test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote` in `tests/cli/machines/test_changed_lists.py`.

@@ -10,4 +10,4 @@ with 3 at `--timeout`. Nothing saved is lost.
 **Fix.** A member's state names the machines that its leaders have missed for so long that its ranks are about to give up. A leader evicts those once its own calls
 have gone unanswered for a second in a majority. Sending the counts themselves would take bytes for each missing machine in every message; this takes a bit for each machine.
 
-**Tests.** `tests/cli/test_restarted_leader.py`, and `Agreement.ALeaderThatComesBackGoesByItsFollowersCount`, which also has the cut.
+**Tests.** `tests/cli/evictions/test_restarted_leader.py`, and `Agreement.ALeaderThatComesBackGoesByItsFollowersCount`, which also has the cut.

@@ -9,4 +9,4 @@ that answers calls.
 
 **Fix.** The newcomer needs an epoch above the numbers of the launchers that have joined. The ranks' notes in shared memory have it, so no disk is asked.
 
-**Test.** `tests/cli/test_slow_greeting.py`.
+**Test.** `tests/cli/machines/test_slow_greeting.py`.

@@ -10,4 +10,4 @@ that first never gets the collective's result. Also, a launcher kills a rank tha
 **Fix.** The search for sites is now inside the one handler that removes the probes after any refusal, the process's own or a peer's.
 The last member to leave a refused folder also removes the probes that it did not find there.
 
-**Test.** `Running.LeavesNoProbeIfAPeersRefusalOvertakesTheSearchForSites`, and `test_a_refusal_leaves_nothing_of_a_rank_that_is_slow_to_end` in `tests/cli/test_linked_folders.py`.
+**Test.** `Running.LeavesNoProbeIfAPeersRefusalOvertakesTheSearchForSites`, and `test_a_refusal_leaves_nothing_of_a_rank_that_is_slow_to_end` in `tests/cli/folders/test_linked_folders.py`.

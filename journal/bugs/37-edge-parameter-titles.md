@@ -13,4 +13,4 @@ refused. The exact spelling goes first, since `U` and `u` differ. A position suc
 run keeps the old reading, and goes on with the network that it began with.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `AFurtherColumnMustAgreeHoweverItsTitleIsSpelt`, which also holds each
-file to its old rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
+file to its old rows under the rules of 0.4.0. `tests/cli/models/test_stored_edges.py` goes on with a folder of that release.

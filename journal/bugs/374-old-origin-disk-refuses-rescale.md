@@ -11,4 +11,4 @@ It takes the branch from a host that has judged a later step.
 
 **Cost.** On several hosts, an `at` that is too late is refused only once they have met.
 
-**Test.** `test_a_rescale_is_judged_by_the_latest_folder_of_the_origin` in `tests/cli/test_origins_of_machines.py`.
+**Test.** `test_a_rescale_is_judged_by_the_latest_folder_of_the_origin` in `tests/cli/branches/test_origins_of_machines.py`.

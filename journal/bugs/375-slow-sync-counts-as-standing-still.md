@@ -8,4 +8,4 @@
 
 **Fix.** That of bug 363.
 
-**Test.** `a_slow_disk_is_no_sleep_when_the_other_machine_comes_back_from_a_reboot` in `tests/cli/test_slow_greeting.py`.
+**Test.** `a_slow_disk_is_no_sleep_when_the_other_machine_comes_back_from_a_reboot` in `tests/cli/machines/test_slow_greeting.py`.

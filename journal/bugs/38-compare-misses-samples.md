@@ -13,4 +13,4 @@ Weights are read as `traces` reads them, with their sources, and compared a targ
 recorder's name. The cost: comparing sampled weights now draws their wiring, as `traces` does, and one step's samples
 are held in memory.
 
-**Test.** `tests/cli/test_sampled_records.py`: the two tests of `compare`.
+**Test.** `tests/cli/results/test_sampled_records.py`: the two tests of `compare`.

@@ -9,4 +9,4 @@ That machine no longer answered newcomers, and would have been evicted in the ne
 
 **Fix.** After an error of the disk, the launcher names it and stops the run as a SIGTERM does. Killing the ranks instead would leave the other machines waiting for `--timeout`.
 
-**Test.** `a_history_that_cannot_be_stored_stops_all` in `tests/cli/test_failing_machines.py`.
+**Test.** `a_history_that_cannot_be_stored_stops_all` in `tests/cli/evictions/test_failing_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A member's state has its own limit, and the shortest of those that it hears. So the leader passes the shortest on, and it is forgotten when its machine leaves.
 
-**Test.** `a_hung_disk_is_evicted_before_the_least_patient_machine_gives_up` in `tests/cli/test_failing_machines.py`.
+**Test.** `a_hung_disk_is_evicted_before_the_least_patient_machine_gives_up` in `tests/cli/evictions/test_failing_machines.py`.

@@ -12,4 +12,4 @@ then looks whether the folder has saved past it. New ranks remove all drafts bef
 
 **Left as it is.** `trace.json` has no such fence, since no command reads it.
 
-**Tests.** The two of a machine `that_froze_in_loading` and `in_its_report` in `tests/cli/test_evicted_machines.py`.
+**Tests.** The two of a machine `that_froze_in_loading` and `in_its_report` in `tests/cli/evictions/test_evicted_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Runs that 0.5.1 begins have a digest of their own. Those of 0.5.0 keep theirs.
 
-**Test.** `test_a_rerun_takes_no_files_of_the_last_release` in `tests/cli/test_foreign_files.py`.
+**Test.** `test_a_rerun_takes_no_files_of_the_last_release` in `tests/cli/folders/test_foreign_files.py`.

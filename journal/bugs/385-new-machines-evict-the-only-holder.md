@@ -14,4 +14,4 @@ when its ranks have loaded their state. So every majority has a mark of the last
 **What it costs.** While such machines build, the others alone must make the majority for an eviction. A vote only after the recovery, for all, would have ended every
 eviction during a new run's first build.
 
-**Test.** `tests/cli/test_new_voters.py`.
+**Test.** `tests/cli/evictions/test_new_voters.py`.

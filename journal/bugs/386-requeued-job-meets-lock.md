@@ -9,4 +9,4 @@
 **Fix.** With `SLURM_RESTART_COUNT` above 0, a command waits for the lock for up to `--timeout`, says so, and then exits with 3. Others are refused at once, as before.
 No network file system was tried.
 
-**Test.** `test_a_requeued_job_waits_for_a_task_of_its_last_attempt` in `tests/cli/test_job_starts.py`.
+**Test.** `test_a_requeued_job_waits_for_a_task_of_its_last_attempt` in `tests/cli/jobs/test_job_starts.py`.

@@ -10,4 +10,4 @@
 
 `status` gave the old folder's state and steps too. It now gives the highest saved step of all the run's folders, and once they have ended, the state of the one with the latest options, and among those the most saved.
 
-**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` and `test_status_gives_the_saved_step_of_a_later_subfolder` in `tests/cli/test_origins_of_machines.py`.
+**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` and `test_status_gives_the_saved_step_of_a_later_subfolder` in `tests/cli/branches/test_origins_of_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is among them now.
 
-**Test.** `test_a_refused_machine_keeps_no_copy_of_an_edge_file_that_was_set` in `tests/cli/test_foreign_files.py`.
+**Test.** `test_a_refused_machine_keeps_no_copy_of_an_edge_file_that_was_set` in `tests/cli/folders/test_foreign_files.py`.

@@ -13,5 +13,5 @@ no part with another one from a subfolder. That does not see a folder whose `che
 whole. So each mark also holds a label from the host, which the program's readers compare with `run.json`. Marks of
 earlier releases have none, so there only a mixture is found. A reader now opens every segment once at its start.
 
-**Test.** `tests/cli/test_mixed_models.py`, and `Readers.RefuseAFolderThatMixesTwoModels` in
+**Test.** `tests/cli/folders/test_mixed_models.py`, and `Readers.RefuseAFolderThatMixesTwoModels` in
 `tests/checkpoint/readers_test.cpp`.

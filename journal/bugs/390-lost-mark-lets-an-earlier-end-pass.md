@@ -10,4 +10,4 @@
 
 **Cost.** Without the mark, an interrupted save counts as reached, so the run cannot end before that step.
 
-**Test.** `test_a_run_without_its_mark_cannot_end_before_its_saved_step` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_a_run_without_its_mark_cannot_end_before_its_saved_step` in `tests/cli/folders/test_folders_short_of_a_file.py`.

@@ -12,4 +12,4 @@ not. A rank writes it, so it also covers one machine alone and `mpirun`. A histo
 
 **What was weighed.** A note by the run alone would let a copy that went further take the original's vote. One written with the terms would do so for a command that never ran.
 
-**Test.** `a_snapshot_from_before_another_list_makes_no_majority` in `tests/cli/test_changed_lists.py`.
+**Test.** `a_snapshot_from_before_another_list_makes_no_majority` in `tests/cli/machines/test_changed_lists.py`.

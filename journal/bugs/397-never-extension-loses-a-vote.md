@@ -12,4 +12,4 @@ rewrote the third host's history.
 A host that does lack the last save stores that it has no vote before the command can be refused. If it is refused before its ranks start, it now stores the vote again: nothing has run with it, so it
 is as if it had not come.
 
-**Tests.** `all_machines_refuse_an_end_that_any_has_passed` in `tests/cli/test_identity.py`, and `a_refused_command_costs_no_vote` in `test_rejoining.py`.
+**Tests.** `all_machines_refuse_an_end_that_any_has_passed` in `tests/cli/folders/test_identity.py`, and `a_refused_command_costs_no_vote` in `test_rejoining.py`.

@@ -9,4 +9,4 @@
 
 **Fix.** A rank neither removes nor writes the report if the folder has an epoch that is later than its own, and than any that was known at the terms.
 
-**Test.** `one_that_froze_at_its_start_leaves_the_report_of_a_run_without_saves` in `tests/cli/test_evicted_machines.py`.
+**Test.** `one_that_froze_at_its_start_leaves_the_report_of_a_run_without_saves` in `tests/cli/evictions/test_evicted_machines.py`.

@@ -14,4 +14,4 @@ of any generation, makes the machine neither present nor silent, and already has
 
 **What it costs.** A disk that hangs in just that sync is evicted later: by half of what `--timeout` exceeds `--evict-after` by.
 
-**Tests.** The last three of `tests/cli/test_slow_disks.py`.
+**Tests.** The last three of `tests/cli/disks/test_slow_disks.py`.

@@ -10,5 +10,5 @@
 **Fix.** The check of bug 3 holds for every command, and a lock alone lifts nothing. Installing a copy removes only the
 names that a copy has, so a repair keeps the user's notes too.
 
-**Test.** `tests/cli/test_foreign_files.py`: `test_a_command_that_only_waited_makes_no_name_the_runs`, and those of bug
+**Test.** `tests/cli/folders/test_foreign_files.py`: `test_a_command_that_only_waited_makes_no_name_the_runs`, and those of bug
 3. `test_a_machine_that_has_lost_some_files_rejoins` guards the other side.

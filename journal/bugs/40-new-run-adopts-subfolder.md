@@ -10,4 +10,4 @@ one of 0.3.0.
 **Fix.** A subfolder whose intact `run.json` has another run's id is left out, with all below it. The library asks
 through `RunOptions::subfolders`.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_new_run_simulates_beside_an_equal_one_in_a_subfolder`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_new_run_simulates_beside_an_equal_one_in_a_subfolder`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is dismissed only if an option differs from the newest manifest of those that are there. Otherwise it has nothing to take back.
 
-**Test.** `a_new_first_machine_that_waits_with_the_others_options_is_not_dismissed` in `tests/cli/test_changed_lists.py`.
+**Test.** `a_new_first_machine_that_waits_with_the_others_options_is_not_dismissed` in `tests/cli/machines/test_changed_lists.py`.

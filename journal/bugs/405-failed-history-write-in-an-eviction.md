@@ -10,4 +10,4 @@ waited untold. Nothing saved is lost.
 **Fix.** The agreement process stays until its launcher ends. It answers every call with the state that it began with, and with an urgent stop, which all machines heed whose ranks
 are held up, in either generation. It enters nothing any more, so to the votes this is a late message.
 
-**Test.** `a_history_that_cannot_be_stored_in_an_eviction_stops_all` in `tests/cli/test_failing_machines.py`.
+**Test.** `a_history_that_cannot_be_stored_in_an_eviction_stops_all` in `tests/cli/evictions/test_failing_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The note also has the time at which the folder was made. Where a file system does not tell that time, as NFS 3, the inode alone decides as before.
 
-**Test.** `test_a_copy_is_refused_although_it_got_the_inode_of_its_original` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_a_copy_is_refused_although_it_got_the_inode_of_its_original` in `tests/cli/folders/test_linked_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Among those, the one that ended last counts. A host that cannot use its origin tells the others of its subfolders' steps too. `weights` was mended with bug 387.
 
-**Test.** `test_a_branch_does_not_begin_before_the_unsaved_end_of_a_subfolder` in `tests/cli/test_origins_of_machines.py`.
+**Test.** `test_a_branch_does_not_begin_before_the_unsaved_end_of_a_subfolder` in `tests/cli/branches/test_origins_of_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It notes that step whatever keeps it from using the folder. All refuse, with the command that puts `run.json` back.
 
-**Test.** `test_a_lost_run_json_does_not_hide_the_origins_later_step` in `tests/cli/test_origins_of_machines.py`.
+**Test.** `test_a_lost_run_json_does_not_hide_the_origins_later_step` in `tests/cli/branches/test_origins_of_machines.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** If the newest segment is a merged one, more room is asked for than the next save takes, at most three times the record.
 
-**Test.** `test_the_room_for_an_upgrade_counts_both_copies_of_the_next_segment` in `tests/cli/test_tight_disks.py`.
+**Test.** `test_the_room_for_an_upgrade_counts_both_copies_of_the_next_segment` in `tests/cli/disks/test_tight_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before it refuses, it makes a file in one folder and looks for it in the other. The inode alone would also pass a cloned disk, which would then remove its original's checkpoints.
 
-**Test.** `test_a_linked_folder_goes_on_under_a_second_mount` in `tests/cli/test_linked_folders.py`. It is skipped where `bindfs` cannot mount.
+**Test.** `test_a_linked_folder_goes_on_under_a_second_mount` in `tests/cli/folders/test_linked_folders.py`. It is skipped where `bindfs` cannot mount.

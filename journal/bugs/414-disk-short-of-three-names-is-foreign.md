@@ -8,4 +8,4 @@
 
 **Fix.** Beside stored files, an intact `run.json.spare`, `machine-N.json` or `generation-N.json` counts too. A library's host writes none of them, and a user's file of such a name does not pass their checks.
 
-**Test.** `test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model` in `tests/cli/folders/test_folders_short_of_a_file.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It looks only at the folder itself, where those that go on write.
 
-**Test.** `tests/cli/test_nested_clusters.py`.
+**Test.** `tests/cli/folders/test_nested_clusters.py`.

@@ -9,4 +9,4 @@
 **Fix.** Its state says that it gave up a vote in this command, and the new disk counts that as remembering. That is as safe as hearing the same host a moment earlier, when it still had the vote.
 It makes no majority. The word is on no disk, so after a second crash before the ranks have loaded their state, the case is that of bug 423.
 
-**Test.** The first of `tests/cli/test_rejoining.py`.
+**Test.** The first of `tests/cli/evictions/test_rejoining.py`.

@@ -15,6 +15,6 @@ A snapshot and a reboot in place of the lost disk give the same pair of historie
 
 **What was done.** A host that waits in vain without a vote now says so, and advises the shorter list.
 
-**Test.** The second of `tests/cli/test_rejoining.py`, which is expected to fail.
+**Test.** The second of `tests/cli/evictions/test_rejoining.py`, which is expected to fail.
 
 **Mended.** A resume needs every machine, and prints the shorter list; see [votes in memory](../votes-in-memory.md).

@@ -8,4 +8,4 @@
 
 **Fix.** Such a share does not fit, and the next smaller one is tried.
 
-**Test.** `automatic_shares_refuse_no_layout_over_a_share_that_it_need_not_have` in `tests/cli/test_memory.py`.
+**Test.** `automatic_shares_refuse_no_layout_over_a_share_that_it_need_not_have` in `tests/cli/planning/test_memory.py`.

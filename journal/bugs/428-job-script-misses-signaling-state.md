@@ -8,4 +8,4 @@
 
 **Fix.** It accepts each state of a job that has started and has not been ended. On that Slurm, both cases now requeue, and a job that is cancelled while `SIGNALING` shows as `COMPLETING` and stays cancelled.
 
-**Test.** `tests/cli/test_job_script.py`: `test_a_warned_job_is_requeued_whatever_else_slurm_is_doing_with_it`.
+**Test.** `tests/cli/jobs/test_job_script.py`: `test_a_warned_job_is_requeued_whatever_else_slurm_is_doing_with_it`.

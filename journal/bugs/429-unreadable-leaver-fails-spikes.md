@@ -8,4 +8,4 @@
 
 **Fix.** The note names the folder that could not be read, and the step up to which the record goes. `resume`, `branch` and `weights` still refuse and name it, since it may hold a later save.
 
-**Test.** `tests/cli/test_machine_files.py`: `test_the_record_is_read_beside_a_leavers_that_cannot_be_listed`.
+**Test.** `tests/cli/folders/test_machine_files.py`: `test_the_record_is_read_beside_a_leavers_that_cannot_be_listed`.

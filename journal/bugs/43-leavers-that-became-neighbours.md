@@ -13,6 +13,6 @@ such pairs, and neither machine takes part, the resume is refused with status 2 
 stay as they are, so a second try is refused too. Any other loss is recomputed as before. If both machines are gone for
 good, the run must be started anew, which takes as long as recomputing.
 
-**Test.** `test_machines_that_an_eviction_made_neighbours_cannot_both_leave` in `tests/cli/test_evictions.py`;
+**Test.** `test_machines_that_an_eviction_made_neighbours_cannot_both_leave` in `tests/cli/evictions/test_evictions.py`;
 `Faults.TwoMachinesThatAnEvictionMadeNeighboursCannotBothLeave` and `AnyOtherLossAfterAnEvictionIsRecomputed` in
 `tests/checkpoint/fault_test.cpp`.

@@ -8,4 +8,4 @@
 
 **Fix.** All four ask `epoch_of_run()`, which leaves other runs out.
 
-**Tests.** The last two of `tests/cli/test_nested_clusters.py`.
+**Tests.** The last two of `tests/cli/folders/test_nested_clusters.py`.

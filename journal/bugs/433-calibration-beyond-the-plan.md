@@ -8,4 +8,4 @@
 
 **Fix.** The stand-in has the size of the worker's synapses, and sums of at most a quarter of that. It is gone before the build. Models of 16 MB a worker or more measure as before.
 
-**Test.** `test_measuring_the_machines_speed_takes_no_more_than_planned` in `tests/cli/test_memory.py`: 5.2 times the plan before, and 0.9 times since.
+**Test.** `test_measuring_the_machines_speed_takes_no_more_than_planned` in `tests/cli/planning/test_memory.py`: 5.2 times the plan before, and 0.9 times since.

@@ -10,4 +10,4 @@
 **Fix.** A subfolder's `run.json` with the run's id counts as that machine's would: the highest revision gives the
 options, and a branch begins at the latest saved step.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_leavers_later_state_counts_beside_an_old_disk`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_leavers_later_state_counts_beside_an_old_disk`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before it ends, the process takes the stops from those messages, by the usual rule, and passes them to its launcher. It reads nothing else of them and sends nothing, so no vote changes.
 
-**Test.** `a_stop_in_an_eviction_reaches_a_machine_that_is_still_storing_it` in `tests/cli/test_slow_disks.py`.
+**Test.** `a_stop_in_an_eviction_reaches_a_machine_that_is_still_storing_it` in `tests/cli/disks/test_slow_disks.py`.

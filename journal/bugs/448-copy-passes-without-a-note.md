@@ -13,4 +13,4 @@ gets the model, so that no kill leaves a run without one.
 **Cost.** With a link, a lost or damaged note means one refusal, whose message gives the command. A copy that is taken between the word and the next command still passes if it gets the very same inode,
 as on a cloned disk.
 
-**Test.** `test_a_copy_of_a_folder_without_its_own_note_never_writes_into_its_files` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_a_copy_of_a_folder_without_its_own_note_never_writes_into_its_files` in `tests/cli/folders/test_linked_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only subfolders that may be of this run are looked at, as for bug 40.
 
-**Test.** `tests/cli/test_identity.py`: `test_another_runs_subfolder_does_not_make_a_machine_go_alone`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_another_runs_subfolder_does_not_make_a_machine_go_alone`.

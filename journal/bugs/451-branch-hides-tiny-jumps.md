@@ -8,4 +8,4 @@
 
 **Fix.** Every known model of the line is, with each set of gains. A run with one constant tiny weight for each population is refused too, although 0.5.0 happened to compute it rightly.
 
-**Test.** `tiny-jumps-branch` in `tests/cli/test_earlier_releases.py`, which failed before.
+**Test.** `tiny-jumps-branch` in `tests/cli/releases/test_earlier_releases.py`, which failed before.

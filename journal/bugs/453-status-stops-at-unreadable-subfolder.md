@@ -8,4 +8,4 @@
 
 **Fix.** Only that subfolder is left out.
 
-**Test.** `test_status_counts_a_subfolder_after_one_that_cannot_be_listed` in `tests/cli/test_machine_files.py`.
+**Test.** `test_status_counts_a_subfolder_after_one_that_cannot_be_listed` in `tests/cli/folders/test_machine_files.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts as a layout that does not fit, like one that lacks memory: all exit with 3 and say so.
 
-**Test.** `a_limit_of_the_engine_after_an_eviction_is_a_fault_and_no_bad_input` in `tests/cli/test_memory.py`.
+**Test.** `a_limit_of_the_engine_after_an_eviction_is_a_fault_and_no_bad_input` in `tests/cli/planning/test_memory.py`.

@@ -11,4 +11,4 @@ copy of the model if no later command has changed an option, or another machine.
 without. Otherwise the command asks for `--duration`, which costs a killed run of 0.2.1 with changed options that
 option, once.
 
-**Test.** `tests/cli/test_identity.py`: `test_an_unchecked_duration_needs_a_second_witness`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_an_unchecked_duration_needs_a_second_witness`.

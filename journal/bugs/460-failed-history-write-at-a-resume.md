@@ -10,6 +10,6 @@ Of five, the others evict it too and go on. Nothing saved is lost.
 **Why it is open.** No fix was tried. The usual goodbye would not do, since it sends the member's state, which by then has a vote that its disk lacks. It needs a last word with the state from before, as in
 `AgreementProcess::stop_all()`, and that must be tested against the rules of a start.
 
-**Test.** `a_history_that_cannot_be_stored_at_a_resume_stops_all` in `tests/cli/test_failing_machines.py`, which is expected to fail.
+**Test.** `a_history_that_cannot_be_stored_at_a_resume_stops_all` in `tests/cli/evictions/test_failing_machines.py`, which is expected to fail.
 
 **Mended.** No history is stored any more; see [votes in memory](../votes-in-memory.md).

@@ -8,4 +8,4 @@
 
 **Fix.** The member's first state is read before the doorman leaves. A disk that hangs there now costs as long as one that hangs earlier in a start, and no longer only `--evict-after`.
 
-**Test.** `a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for` in `tests/cli/test_slow_disks.py`.
+**Test.** `a_machine_that_is_slow_to_read_its_epoch_at_a_resume_is_waited_for` in `tests/cli/disks/test_slow_disks.py`.

@@ -9,6 +9,6 @@ Nothing saved is lost.
 
 **Why it is open.** No fix was tried.
 
-**Test.** `a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for` in `tests/cli/test_slow_disks.py`, which is expected to fail.
+**Test.** `a_machine_that_is_slow_to_write_the_fetched_model_is_waited_for` in `tests/cli/disks/test_slow_disks.py`, which is expected to fail.
 
 **Mended.** A resume evicts nobody, and other threads make those writes; see [votes in memory](../votes-in-memory.md).

@@ -8,4 +8,4 @@
 
 **Fix.** That change was undone. Bug 457 was later mended without excusing such a peer.
 
-**Test.** `tests/cli/test_cut_copies.py`. It fails with that change.
+**Test.** `tests/cli/evictions/test_cut_copies.py`. It fails with that change.

@@ -9,4 +9,4 @@
 **Fix.** `run.json` has format 3 from its first write, which all earlier releases refuse. Folders that 0.4.0 has set up
 cannot be changed.
 
-**Test.** `tests/cli/test_identity.py`: `test_earlier_releases_refuse_a_branch_before_its_first_save`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_earlier_releases_refuse_a_branch_before_its_first_save`.

@@ -8,6 +8,6 @@ The copies resume, and remove the original's checkpoints behind the link. The ot
 **Cause.** `refuse_if_unnoted()` returns if no manifest can be read, and `fetch_model()` then writes a fresh note. A machine with a new disk and a new link must pass that way,
 but it has neither an unreadable `run.json` nor a `model/`.
 
-**Test.** `a_copy_with_a_damaged_run_json_never_writes_into_its_originals_files` in `tests/cli/test_linked_folders.py`.
+**Test.** `a_copy_with_a_damaged_run_json_never_writes_into_its_originals_files` in `tests/cli/folders/test_linked_folders.py`.
 
 **Mended** in 0.6.0: [nothing is written through a link](../one-folder.md), whatever the state of `run.json`.

@@ -12,4 +12,4 @@ only while it does.
 
 **Cost.** The simulation stands still for the rest of a save that takes longer, and a stall that then outlasts `--progress-timeout` ends the run. One machine alone still says `running`: [bug 475](475-hung-disk-of-one-machine.md).
 
-**Test.** `a_hung_disk_is_evicted_with_automatic_saves` in `tests/cli/test_slow_disks.py`, which failed before.
+**Test.** `a_hung_disk_is_evicted_with_automatic_saves` in `tests/cli/disks/test_slow_disks.py`, which failed before.

@@ -8,6 +8,6 @@
 
 **Why it is open.** No fix was tried.
 
-**Test.** `a_run_that_stands_still_on_its_only_disk_is_not_running` in `tests/cli/test_slow_disks.py`, which is expected to fail.
+**Test.** `a_run_that_stands_still_on_its_only_disk_is_not_running` in `tests/cli/disks/test_slow_disks.py`, which is expected to fail.
 
 **Mended.** Each rank watches its own calls to the disk; see [one bad machine](../one-bad-machine.md).

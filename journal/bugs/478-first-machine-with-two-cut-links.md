@@ -8,4 +8,4 @@
 
 **Fix.** The others tell the leader which of its missing machines they hear. A leader that finds the most cut links at itself leaves the lead to the next machine. [The design](../finding-cut-links.md) has the costs, and what failed.
 
-**Tests.** `a_first_machine_with_two_cut_links_is_evicted` in `tests/cli/test_cut_links.py`, and the story of two cuts in the simulation of generations.
+**Tests.** `a_first_machine_with_two_cut_links_is_evicted` in `tests/cli/evictions/test_cut_links.py`, and the story of two cuts in the simulation of generations.

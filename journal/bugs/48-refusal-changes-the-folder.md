@@ -17,5 +17,5 @@ The agreement's messages changed.
 On one core, a machine read the terms and the leader's objection to them in one go, dropped both, and timed out. An
 objector's terms now count.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_refusal_by_the_ranks_leaves_the_folder_as_it_was`,
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_refusal_by_the_ranks_leaves_the_folder_as_it_was`,
 `test_all_machines_refuse_an_end_that_any_has_passed`, `test_a_branch_that_its_ranks_refuse_leaves_no_folder`.

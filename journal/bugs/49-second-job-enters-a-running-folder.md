@@ -10,4 +10,4 @@ failed. `status` showed the survivor as `failed`.
 **Fix.** Under MPI, rank 0 draws a number for the job before any rank touches a folder. That costs one more collective at the start. Over TCP the
 folder is the only way to meet, so the number comes from the variables that name Slurm's step or Open MPI's job; bug 114 has the rest.
 
-**Test.** `tests/cli/test_tasks.py`: `a_second_job_is_kept_out_of_local_folders`, on two daemons of Open MPI.
+**Test.** `tests/cli/jobs/test_tasks.py`: `a_second_job_is_kept_out_of_local_folders`, on two daemons of Open MPI.

@@ -8,4 +8,4 @@
 
 **Fix.** The log is read through [the reading layer](../reading-layer.md), and is never cut. It is only replaced by a checked copy, and not at all while a file that cannot be read is longer than that copy. See [the log's copies](../log-copies.md) for the cost. Nothing can bring back a log that 0.7.1 has erased, and it cannot be told from that of a script that was killed before its first step.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_spell_of_failed_reads_cuts_no_log`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_spell_of_failed_reads_cuts_no_log`.

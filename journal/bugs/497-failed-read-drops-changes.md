@@ -8,4 +8,4 @@
 
 **Fix.** An error throws, by [the reading layer](../reading-layer.md). A checkpoint stores the digest of its changes, and the log gets its end mark only after that has been compared.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_drops_no_change_of_a_script`. `tests/python/test_nest_log.py`: `a_checkpoint_is_refused_with_the_log_of_another_script`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_drops_no_change_of_a_script`. `tests/python/test_nest_log.py`: `a_checkpoint_is_refused_with_the_log_of_another_script`.

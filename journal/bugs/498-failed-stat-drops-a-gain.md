@@ -8,4 +8,4 @@
 
 **Fix.** It asks [the reading layer](../reading-layer.md), so the command stops with status 3.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_stat_drops_no_change_of_a_branch`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_stat_drops_no_change_of_a_branch`.

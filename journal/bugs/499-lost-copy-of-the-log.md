@@ -8,4 +8,4 @@
 
 **Fix.** Each save checks that a copy still leads up to the new entries, and sends all of the log if it does not. The run's end checks all of every copy. A start compares the log with the steps of all machines before it writes. See [the log's copies](../log-copies.md).
 
-**Test.** `tests/python/test_nest_log.py`: `another_machines_copy_is_restored_by_the_scripts_end`. `tests/cli/test_change_logs.py`: `a_log_that_ends_before_another_machines_checkpoint_is_refused_and_kept`.
+**Test.** `tests/python/test_nest_log.py`: `another_machines_copy_is_restored_by_the_scripts_end`. `tests/cli/saving/test_change_logs.py`: `a_log_that_ends_before_another_machines_checkpoint_is_refused_and_kept`.

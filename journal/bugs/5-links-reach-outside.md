@@ -10,4 +10,4 @@
 opened with `O_NOFOLLOW`. A status file that is a link is made anew. A repair replaces a linked `model`, and not its
 target.
 
-**Test.** `tests/cli/test_foreign_files.py`: `test_no_link_in_a_received_folder_leads_outside`.
+**Test.** `tests/cli/folders/test_foreign_files.py`: `test_no_link_in_a_received_folder_leads_outside`.

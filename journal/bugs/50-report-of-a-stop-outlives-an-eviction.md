@@ -11,4 +11,4 @@ of a stop. After a later death of a rank, the launcher ended the healthy run as 
 Ranks remove an earlier one once they have joined all others. The launcher must not do that: in a shared folder it may be of an outdated
 generation.
 
-**Test.** `tests/cli/test_endings.py`: `a_stop_that_all_have_agreed_on_outlives_the_machine_that_was_asked`. Release 0.4.0 fails it.
+**Test.** `tests/cli/saving/test_endings.py`: `a_stop_that_all_have_agreed_on_outlives_the_machine_that_was_asked`. Release 0.4.0 fails it.

@@ -8,4 +8,4 @@
 
 **Fix.** Each start and recovery writes every copy into a new file. See [the log's copies](../log-copies.md) for the options and the cost.
 
-**Test.** `tests/cli/test_change_logs.py`: `a_log_that_may_be_in_memory_only_is_written_anew_before_a_save`. It follows the system calls, since a device that fails needs root.
+**Test.** `tests/cli/saving/test_change_logs.py`: `a_log_that_may_be_in_memory_only_is_written_anew_before_a_save`. It follows the system calls, since a device that fails needs root.

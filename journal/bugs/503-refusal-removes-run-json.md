@@ -8,4 +8,4 @@
 
 **Fix.** A file that cannot be read is kept under a second name, and renamed back. Stopping at the error was not chosen: a bad sector in `report.json` would then block every `resume`.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_refused_resume_removes_no_file_that_it_failed_to_read`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_refused_resume_removes_no_file_that_it_failed_to_read`.

@@ -8,4 +8,4 @@
 
 **Fix.** The model is read whole through [the reading layer](../reading-layer.md) before it is parsed. A cluster that 0.7.1 has split goes on once the odd machine's folder is moved away.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_in_an_upgrade_splits_no_cluster`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_in_an_upgrade_splits_no_cluster`.

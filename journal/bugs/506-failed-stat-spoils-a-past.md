@@ -8,4 +8,4 @@
 
 **Fix.** Both ask [the reading layer](../reading-layer.md).
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_stat_drops_nothing_of_an_origins_past` and `a_failed_stat_drops_no_option_of_an_origin`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_stat_drops_nothing_of_an_origins_past` and `a_failed_stat_drops_no_option_of_an_origin`.

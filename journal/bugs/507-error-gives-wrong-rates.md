@@ -8,4 +8,4 @@
 
 **Fix.** With [the reading layer](../reading-layer.md), the reader takes the spare of `run.json`, or stops with status 3.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_gives_no_wrong_rates` and `a_failed_read_turns_no_verdict_of_compare`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_gives_no_wrong_rates` and `a_failed_read_turns_no_verdict_of_compare`.

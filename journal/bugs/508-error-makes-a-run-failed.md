@@ -8,4 +8,4 @@
 
 **Fix.** Both let a failure through, so `status` exits with 3. On a lasting error it does so until a `resume` has written the file anew.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_makes_no_finished_run_a_failed_one` and `a_failed_read_makes_no_live_run_a_failed_one`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_makes_no_finished_run_a_failed_one` and `a_failed_read_makes_no_live_run_a_failed_one`.

@@ -8,4 +8,4 @@
 
 **Fix.** `read_file` throws, as part of [the reading layer](../reading-layer.md).
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_hides_no_biased_redraws`. On 0.7.1 it fails by the lost warning, since that release refuses the stored run's branch for its other weights.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_hides_no_biased_redraws`. On 0.7.1 it fails by the lost warning, since that release refuses the stored run's branch for its other weights.

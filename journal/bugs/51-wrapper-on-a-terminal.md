@@ -11,4 +11,4 @@ tell: `timeout` makes one too. An interpreter's prompt that is itself one of sev
 script, so the Python package says that it has one. Under another interpreter the run names the ranks that it waits for. A shell's inherited
 `PMI_RANK` no longer makes a rank either.
 
-**Test.** `tests/cli/test_slurm.py`: `a_wrapper_on_a_terminal_is_a_rank`, and `a_command_in_an_interactive_shell_is_no_rank` with real shells.
+**Test.** `tests/cli/jobs/test_slurm.py`: `a_wrapper_on_a_terminal_is_a_rank`, and `a_command_in_an_interactive_shell_is_no_rank` with real shells.

@@ -8,4 +8,4 @@
 
 **Fix.** `mkdtemp` makes it, with mode 700, also for an earlier release's run.
 
-**Test.** `tests/cli/test_private_files.py`: `a_branch_shows_its_origins_model_to_no_other_user`.
+**Test.** `tests/cli/folders/test_private_files.py`: `a_branch_shows_its_origins_model_to_no_other_user`.

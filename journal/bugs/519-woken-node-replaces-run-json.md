@@ -19,4 +19,4 @@ The check that precedes each change of a name now also demands that file. A star
 
 **What it cannot do.** A removal that has passed the check, and then waits for the server, still happens. A start therefore removes only names that it has seen. No real file server was tested: the tests drop the locks from outside.
 
-**Test.** `tests/cli/test_lost_locks.py` stalls a first start and a `resume` at each of their syncs in turn.
+**Test.** `tests/cli/folders/test_lost_locks.py` stalls a first start and a `resume` at each of their syncs in turn.

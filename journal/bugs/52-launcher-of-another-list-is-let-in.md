@@ -15,4 +15,4 @@ another model goes on waiting.
 
 The transport's version is now 4. Launchers with different lists must be able to reach each other in both directions.
 
-**Test.** `tests/cli/test_members.py`: `a_launcher_of_another_run_is_no_member` and `a_woken_machine_of_an_earlier_list_throws_nobody_out`.
+**Test.** `tests/cli/machines/test_members.py`: `a_launcher_of_another_run_is_no_member` and `a_woken_machine_of_an_earlier_list_throws_nobody_out`.

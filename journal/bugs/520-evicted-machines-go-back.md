@@ -19,4 +19,4 @@ No printed command with a shorter list has `--accept-lost-steps`.
 
 **Cost.** One option after the true loss of a majority, and one small file written at each eviction. Without `--evict-after`, only the user knows whether the other machines were resumed by themselves.
 
-**Test.** `tests/cli/test_rivals.py`.
+**Test.** `tests/cli/witness/test_rivals.py`.

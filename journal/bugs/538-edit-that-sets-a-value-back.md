@@ -8,4 +8,4 @@
 
 **Fix.** A run marks its `model.toml`, and a branch compares its file with the text that the mark names. Without proof it asks. [Which text was edited](../which-text-was-edited.md) has the options and costs.
 
-**Test.** `tests/cli/test_branch_files.py`: `an_edit_of_the_runs_copy_sets_a_value_back`, the two tests after it, and `a_drawn_chain_of_branches_has_the_values_that_were_written_last`.
+**Test.** `tests/cli/branches/test_branch_files.py`: `an_edit_of_the_runs_copy_sets_a_value_back`, the two tests after it, and `a_drawn_chain_of_branches_has_the_values_that_were_written_last`.

@@ -8,4 +8,4 @@
 
 **Fix.** The exception is gone. A command that still repeats an initial value now sets the state, and `branch` prints that.
 
-**Test.** `tests/cli/test_branch_files.py`: `an_initial_value_in_an_option_sets_the_state_in_every_branch_with_a_file`.
+**Test.** `tests/cli/branches/test_branch_files.py`: `an_initial_value_in_an_option_sets_the_state_in_every_branch_with_a_file`.

@@ -22,6 +22,6 @@ disks, clocks and messages in both, since a dead peer and a cut one are equally 
 goes on in B. Only giving up unattended recovery on two machines would end that. The run does say that only one disk knows how far it was
 saved, and the successor brings its steps back when it returns. A launcher that froze before it had started its ranks is not covered either.
 
-**Test.** `tests/cli/test_members.py`: `a_machine_that_stood_still_is_not_the_only_witness`, and
+**Test.** `tests/cli/machines/test_members.py`: `a_machine_that_stood_still_is_not_the_only_witness`, and
 `a_pause_that_the_other_machine_has_seen_through_is_forgotten` for the limit of the cost. `waking_where_nobody_knows` in `tests/promises`
-demanded the old behaviour, and now demands this one with a real successor. `tests/cli/test_cut_off_witness.py` shows what remains.
+demanded the old behaviour, and now demands this one with a real successor. `tests/cli/witness/test_cut_off_witness.py` shows what remains.

@@ -9,4 +9,4 @@
 **Fix.** Both take the gain apart first (`gain_parts.hpp`). A key of its own for the lesion would have changed released model files. `--set ...gain=1` no longer ends a lesion; `gain.set=[]` does.
 The numbers of a ratio are no longer inherited one by one either, since a `from` of the origin could meet a `to` of the file.
 
-**Test.** `tests/cli/test_branch_files.py`: `a_lesion_and_a_factor_keep_each_other`, and the drawn chains.
+**Test.** `tests/cli/branches/test_branch_files.py`: `a_lesion_and_a_factor_keep_each_other`, and the drawn chains.

@@ -9,4 +9,4 @@
 **Fix.** A run that starts at step 0 refuses the key, by its line. It has nothing learned to multiply, and `gain` does that job. `plan` accepts it, since it also checks the files of branches.
 Whether an origin's key has acted now follows from that run's own first step (`has_idle_rescale`), so a branch from a run of 0.7.1 that stopped at that time applies it.
 
-**Test.** `tests/cli/test_rescale.py`: the last two tests. They replace one that demanded the bug.
+**Test.** `tests/cli/branches/test_rescale.py`: the last two tests. They replace one that demanded the bug.

@@ -8,4 +8,4 @@
 
 **Fix.** It now skips only a parameter that both populations draw as in the origin. A script's edits need no such check, since a script gives no population a `stream`.
 
-**Test.** `tests/cli/test_branch_keys.py`: `a_branch_cannot_give_two_populations_the_same_random_numbers`.
+**Test.** `tests/cli/branches/test_branch_keys.py`: `a_branch_cannot_give_two_populations_the_same_random_numbers`.

@@ -8,4 +8,4 @@
 
 **Fix.** A pair's last row also serves all further connections. Scripts list every connection, so their results stay. Old runs keep the quirk `missed_multapses`. A refusal would have needed the wiring before the run, and would have asked users to count multapses.
 
-**Test.** `tests/cli/test_lesions.py`: `a_listed_pair_gets_new_weights_for_all_its_connections`.
+**Test.** `tests/cli/branches/test_lesions.py`: `a_listed_pair_gets_new_weights_for_all_its_connections`.

@@ -10,4 +10,4 @@
 
 **What stays.** Which twin is the first was mended in [bug 661](661-twins-depend-on-their-order.md). If the first twin is removed, or gets another delay, the others' trains shift. A script's generators are still keyed by arrival, so after the same seed another delay gives another train, and not the same one later.
 
-**Test.** `test_a_poisson_twin_arrives_after_its_own_delay` in `tests/cli/test_draws.py`.
+**Test.** `test_a_poisson_twin_arrives_after_its_own_delay` in `tests/cli/models/test_draws.py`.

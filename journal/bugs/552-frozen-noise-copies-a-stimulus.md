@@ -8,4 +8,4 @@
 
 **Fix.** A model is refused if `draws` name the position of a section that has no `stream` key, and both draw the same kind of numbers for the same neurons. That holds for stimuli, projections and positions. Separate numbers for `draws` would need no refusal, but would change every record that uses them. Stored runs keep the old meaning as a [quirk](../quirks.md).
 
-**Test.** `test_frozen_noise_copies_no_stimulus_that_has_not_asked_for_it` in `tests/cli/test_draws.py`, and `Quirks.MatterToTheModelsThatTheyChange`.
+**Test.** `test_frozen_noise_copies_no_stimulus_that_has_not_asked_for_it` in `tests/cli/models/test_draws.py`, and `Quirks.MatterToTheModelsThatTheyChange`.

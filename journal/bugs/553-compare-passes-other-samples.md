@@ -8,4 +8,4 @@
 
 **Fix.** It merges all stored samples of both runs by step, id and quantity, and counts those without a partner. Its note gives those counts. A first version crashed on a branch without recorders, whose synapse types had not been read.
 
-**Test.** `test_compare_counts_what_random_chains_of_branches_do_not_share` and the two tests after it, in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_compare_counts_what_random_chains_of_branches_do_not_share` and the two tests after it, in `tests/cli/results/test_readers_of_histories.py`.

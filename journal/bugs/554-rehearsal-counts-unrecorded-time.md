@@ -8,4 +8,4 @@
 
 **Fix.** The rates come through `Selection`, which knows what was recorded when.
 
-**Test.** `test_a_rehearsal_takes_its_rates_from_the_time_that_was_recorded` in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_a_rehearsal_takes_its_rates_from_the_time_that_was_recorded` in `tests/cli/results/test_readers_of_histories.py`.

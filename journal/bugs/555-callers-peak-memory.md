@@ -8,4 +8,4 @@
 
 **Fix.** The peak is `VmHWM`, which starts anew.
 
-**Test.** `test_the_peak_memory_is_not_that_of_the_caller` in `tests/cli/test_rehearse.py`.
+**Test.** `test_the_peak_memory_is_not_that_of_the_caller` in `tests/cli/planning/test_rehearse.py`.

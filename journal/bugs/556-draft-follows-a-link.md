@@ -8,4 +8,4 @@
 
 **Fix.** It has a random name, is created exclusively and with its mode, and is written only through its descriptor.
 
-**Test.** `test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft` in `tests/cli/test_whole_exports.py`.
+**Test.** `test_an_export_writes_through_no_link_that_lies_in_wait_for_its_draft` in `tests/cli/results/test_whole_exports.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The model is read whole through [the reading layer](../reading-layer.md) before it is parsed. Its text is in memory for that time.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_stores_no_empty_model` and `a_failed_read_converts_no_origin_to_an_empty_one`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_stores_no_empty_model` and `a_failed_read_converts_no_origin_to_an_empty_one`.

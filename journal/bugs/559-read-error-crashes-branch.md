@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 558](558-read-error-stores-an-empty-model.md).
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_failed_read_of_an_origins_model_crashes_no_branch`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_of_an_origins_model_crashes_no_branch`.

@@ -13,4 +13,4 @@ Among five machines, two that wait would have admitted three successors without 
 That is right. To the first machine and the successors, a majority that was ended and one that is cut off are the same silence. If they went on in the control, they would go on in the bug, where the old majority must go on too.
 A user who gives the option while the old machines live still gets two sides; the refusal says to end them. Each recovery of such a run has one more collective.
 
-**Test.** `tests/cli/test_rivals.py`: `successors_of_a_majority_do_not_go_on_beside_it`.
+**Test.** `tests/cli/witness/test_rivals.py`: `successors_of_a_majority_do_not_go_on_beside_it`.

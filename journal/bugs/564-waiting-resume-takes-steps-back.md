@@ -10,4 +10,4 @@
 
 **Cost.** A new secret for one lost disk of two. The bug's script gives none, so it is refused in its set-up.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `its_waiting_resume_takes_no_step_back`, and `generation_simulation successions`.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `its_waiting_resume_takes_no_step_back`, and `generation_simulation successions`.

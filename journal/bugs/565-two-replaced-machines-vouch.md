@@ -18,5 +18,5 @@ If they still run, successors that wait for a whole `--timeout` would end most c
 
 **The fix in 0.9.0.** [The witness](../witness.md) names the successors' last save, outside all three disks. The old two are refused until the user accepts the lost steps.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix.
 `two_of_them_take_no_step_back_even_with_the_old_secret` tests the witness, and fails on 0.8.2.

@@ -17,5 +17,5 @@ If the old machine still runs, the snapshot must bring `/dev/shm` back. [Three w
 
 **The fix in 0.9.0.** [The witness](../witness.md) names the last save, and no snapshot of a machine takes it back. Only a snapshot of all disks and of the witness itself passes, which is a restored backup.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory`, `its_waiting_resume_takes_no_step_back` and `files_that_are_copied_back_into_their_folder_take_no_step_back`. `tests/cli/test_barred_secrets.py` has the third fix.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `it_takes_no_step_back_with_a_machine_that_was_put_back_with_its_memory`, `its_waiting_resume_takes_no_step_back` and `files_that_are_copied_back_into_their_folder_take_no_step_back`. `tests/cli/test_barred_secrets.py` has the third fix.
 `a_snapshot_with_the_old_secret_takes_no_step_back` and `a_snapshot_takes_no_step_back_after_a_new_secret_that_was_not_asked_for` test the witness, and fail on 0.8.2.

@@ -12,5 +12,5 @@
 
 **The fix in 0.9.0.** [The witness](../witness.md) names the successor's last save, whatever the secret. The old machine is refused until the user accepts the lost steps.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `resuming_it_takes_no_step_back`. `fault_simulation` no longer excuses the loss.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `resuming_it_takes_no_step_back`. `fault_simulation` no longer excuses the loss.
 `it_takes_no_step_back_even_with_a_new_secret` tests the witness, and fails on 0.8.2.

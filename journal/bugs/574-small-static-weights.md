@@ -8,4 +8,4 @@
 
 **Fix.** The quantum now follows from the smallest value that the distribution or expression can give. The first plane stays, and rare weights use further ones, as learned weights do. [The range of the sums](../range-of-the-sums.md) has the cost. Old runs keep the quirk `rounded_weights`.
 
-**Test.** `tests/cli/test_input_limits.py`: `the_smallest_static_weights_arrive_as_they_are_listed`.
+**Test.** `tests/cli/models/test_input_limits.py`: `the_smallest_static_weights_arrive_as_they_are_listed`.

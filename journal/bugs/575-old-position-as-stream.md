@@ -17,7 +17,7 @@ If two or more populations are removed, an old position can exceed the number th
 
 The same holds if a population that came before has a high stream, since that does not tell where it stood. A tester showed this (729): with the streams 1000, 1 and 1001, swapping the outer two changes the middle one's values. The swapped file is a released model too, with those values.
 
-**Tests.** `tests/cli/test_draws.py`: `a_moved_population_keeps_its_values_with_its_old_position_as_its_stream`, `an_old_position_behind_a_removed_population_is_refused`.
+**Tests.** `tests/cli/models/test_draws.py`: `a_moved_population_keeps_its_values_with_its_old_position_as_its_stream`, `an_old_position_behind_a_removed_population_is_refused`.
 
 **Second reading.** A model that had not written the proof found no fault in it, and ran its premise on 0.7.1: B's potentials differ behind 3 and behind 50 neurons.
 It shows that `stream = 1` alone cannot keep the values. A further key with the removed size could, but that would be a new feature. The silence after two removals is a choice, since higher streams must stay free for new values.

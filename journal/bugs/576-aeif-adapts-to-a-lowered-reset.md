@@ -8,4 +8,4 @@
 
 **Fix.** w has a cap of its own, which is at least `V_reset`. That costs one minimum in each span. A neuron that is reset beyond return and has no refractory time stops the run. Old runs keep the quirk `lowered_reset`.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: the first two tests.
+**Test.** `tests/cli/models/test_extreme_neurons.py`: the first two tests.

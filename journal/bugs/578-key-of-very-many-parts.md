@@ -8,4 +8,4 @@
 
 **Fix.** A key may have 64 parts. Since the library has no hook for that, a scan comes before it (`toml_text.cpp`). At first it also scanned strings and comments, which was bug 663.
 
-**Test.** `tests/cli/test_model_refusals.py`: `a_key_of_very_many_parts_is_refused`, and the test after it.
+**Test.** `tests/cli/input/test_model_refusals.py`: `a_key_of_very_many_parts_is_refused`, and the test after it.

@@ -8,4 +8,4 @@
 
 **Fix.** The limit's formula is used only where its relative error is also below 1e-6. That mends `iaf_psc_alpha_multisynapse` and `glif_psc` too. Scripts and old runs keep the old test, as the quirk `nest_alpha_charge`.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: `a_very_long_tau_m_gets_the_equations_charge_and_in_a_script_nests`.
+**Test.** `tests/cli/models/test_extreme_neurons.py`: `a_very_long_tau_m_gets_the_equations_charge_and_in_a_script_nests`.

@@ -8,4 +8,4 @@
 
 **Fix.** It compares ids. A test in `tests/python/test_ids.py` had demanded the old verdict, and now compares the digests.
 
-**Test.** `test_compare_goes_by_the_ids_that_the_readers_give` in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_compare_goes_by_the_ids_that_the_readers_give` in `tests/cli/results/test_readers_of_histories.py`.

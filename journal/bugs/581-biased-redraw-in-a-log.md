@@ -8,4 +8,4 @@
 
 **Fix.** [One judgement](../one-judgement.md) reads the log too. No digest covers it, and the logs of 0.7.0 and 0.7.1 are alike, so the release is taken from `report.json`. If that does not tell, the run is refused until it is accepted.
 
-**Test.** `test_biased_redraws_are_found_in_the_model_the_origin_and_the_log` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_biased_redraws_are_found_in_the_model_the_origin_and_the_log` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [One judgement](../one-judgement.md) rewrites no text.
 
-**Test.** `test_an_unedited_copy_of_a_biased_model_changes_nothing` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_an_unedited_copy_of_a_biased_model_changes_nothing` in `tests/cli/releases/test_earlier_mistakes.py`.

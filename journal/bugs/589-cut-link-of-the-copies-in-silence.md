@@ -10,4 +10,4 @@
 
 The first attempt looked only at the two public background channels, and missed those of the saver and the record. The test of bug 467 caught that.
 
-**Test.** `an_end_of_a_cut_link_that_only_copies_take_is_evicted` in `tests/cli/test_cut_links.py`. `Liveness.StopsAllAndNamesBothEndsOfACutLinkThatNoSpikesTake` covers the library.
+**Test.** `an_end_of_a_cut_link_that_only_copies_take_is_evicted` in `tests/cli/evictions/test_cut_links.py`. `Liveness.StopsAllAndNamesBothEndsOfACutLinkThatNoSpikesTake` covers the library.

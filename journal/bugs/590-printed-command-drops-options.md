@@ -11,4 +11,4 @@ A `run --resume` that is stopped before it meets the others asks for the same co
 
 `status` still says `finished` after such a start, which is true of the stored duration.
 
-**Test.** `tests/cli/test_printed_commands.py`.
+**Test.** `tests/cli/input/test_printed_commands.py`.

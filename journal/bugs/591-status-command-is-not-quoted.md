@@ -6,4 +6,4 @@
 
 **Cause and fix.** That message lacked `shell_word`, which the program's other printed commands have. `shell_word` now also puts `./` before a name that begins with a dash, which `cp`, `rm` or `spikemux` would take for an option.
 
-**Test.** `tests/cli/test_printed_commands.py`: `the_name_of_a_folder_in_use_stays_text`.
+**Test.** `tests/cli/input/test_printed_commands.py`: `the_name_of_a_folder_in_use_stays_text`.

@@ -14,5 +14,5 @@
 it waits 2 s for the others' last words, and sends PMI's `abort` with that status. It skips `MPI_Finalize` then, which would close the socket. The cost is the one that was rejected above: a script around such a task
 is killed, also if the signal went to the first task alone, which looks the same from inside. A false success is worse. A failure without a signal aborts nothing. The path through MPICH's own library was not run, since the tests' build has Open MPI.
 
-**Test.** `tests/cli/test_tasks.py`: `the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on`. Its single task that closes its output early failed 5 of 5 times on 0.7.1.
+**Test.** `tests/cli/jobs/test_tasks.py`: `the_mpirun_of_mpich_reports_a_stop_that_it_has_passed_on`. Its single task that closes its output early failed 5 of 5 times on 0.7.1.
 For containers, `the_mpirun_of_mpich_reports_the_stop_of_a_contained_task` and `a_script_goes_on_after_a_contained_task_of_mpich_has_failed`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each rank states every second that it waits, and the script leaves out the nodes that it has not heard. See [the design](../facts-of-an-attempt.md). Real Slurm then showed a second case: a node whose fast network is down is heard, and all hang in the first collective call. So the ranks now call the roll with rank 0 first, which costs two empty messages each.
 
-**Test.** `tests/cli/test_job_faults.py`: `only_the_node_that_is_silent_at_the_start_is_left_out`, `only_the_node_that_mpi_cannot_reach_is_left_out`, `a_full_disk_is_no_nodes_fault`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `only_the_node_that_is_silent_at_the_start_is_left_out`, `only_the_node_that_mpi_cannot_reach_is_left_out`, `a_full_disk_is_no_nodes_fault`.

@@ -12,4 +12,4 @@ A new rank listens and gives signs of life before it opens its status file, so a
 Keeping the old agreement process alive was rejected: it could vote while the launcher prepares another generation, and miss an epoch that the old ranks had joined last.
 The stand-in has no vote, and its machine counts as one without processes, which is evicted after `--timeout`. It costs one fork for each eviction.
 
-**Test.** `a_machine_whose_old_rank_is_slow_to_end_in_an_eviction_stays` and `a_machine_whose_disk_stalls_during_an_eviction_stays` in `tests/cli/test_second_faults.py`.
+**Test.** `a_machine_whose_old_rank_is_slow_to_end_in_an_eviction_stays` and `a_machine_whose_disk_stalls_during_an_eviction_stays` in `tests/cli/evictions/test_second_faults.py`.

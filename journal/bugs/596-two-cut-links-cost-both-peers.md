@@ -8,4 +8,4 @@
 
 **Fix.** Once there is a cut, all machines call its ends and tell the leader whom they miss. [The design](../finding-cut-links.md) has the costs, and what failed.
 
-**Test.** `a_machine_with_two_cut_links_goes_although_the_run_uses_only_one` in `tests/cli/test_cut_links.py`. The simulation of generations has a story of two cuts.
+**Test.** `a_machine_with_two_cut_links_goes_although_the_run_uses_only_one` in `tests/cli/evictions/test_cut_links.py`. The simulation of generations has a story of two cuts.

@@ -8,4 +8,4 @@
 
 **Fix.** Each link has its own clock, and only an end of a link whose time is up can go. See [the design](../finding-cut-links.md).
 
-**Test.** `short_cuts_of_different_links_do_not_add_up_to_an_eviction` in `tests/cli/test_cut_links.py`.
+**Test.** `short_cuts_of_different_links_do_not_add_up_to_an_eviction` in `tests/cli/evictions/test_cut_links.py`.

@@ -14,4 +14,4 @@ so no launcher votes beside an outdated one. The price is that a reboot still lo
 
 `generation_simulation` hands the votes on too, and passed 2,300 seeds. But 1,500 of them also passed with an heir that kept the vote and forgot the generations, so `InheritedVotes.*` test that rule directly.
 
-**Test.** `rebooted_machines_make_no_majority` and `five_machines_evict_the_sixth_although_two_were_restarted` in `tests/cli/test_second_faults.py`.
+**Test.** `rebooted_machines_make_no_majority` and `five_machines_evict_the_sixth_although_two_were_restarted` in `tests/cli/evictions/test_second_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its crashes are counted like a rank's: it is started again, and the third with nothing new saved ends the command.
 
-**Test.** `a_crashed_agreement_process_is_started_again` in `tests/cli/test_launchers.py`. The next test there covers the limit.
+**Test.** `a_crashed_agreement_process_is_started_again` in `tests/cli/machines/test_launchers.py`. The next test there covers the limit.

@@ -8,4 +8,4 @@
 
 **Fix.** The function that proposes an eviction gives the obstacle: no majority, one folder, or the script on the first machine. The leader sends it with its state, in one byte, and each log tells it.
 
-**Test.** `the_log_names_a_shared_folder_as_the_reason_for_not_evicting` in `tests/cli/test_second_faults.py`.
+**Test.** `the_log_names_a_shared_folder_as_the_reason_for_not_evicting` in `tests/cli/evictions/test_second_faults.py`.

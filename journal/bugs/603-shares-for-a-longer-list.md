@@ -8,4 +8,4 @@
 
 **Fix.** The number comes from the stored options, and rises in the same change that brings the shares.
 
-**Test.** `a_longer_list_takes_a_share_for_each_machine` in `tests/cli/test_launchers.py`.
+**Test.** `a_longer_list_takes_a_share_for_each_machine` in `tests/cli/machines/test_launchers.py`.

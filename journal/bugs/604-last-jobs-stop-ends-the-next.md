@@ -8,4 +8,4 @@
 
 **Fix.** Only a rank of this attempt can state a stop. See [the design](../facts-of-an-attempt.md).
 
-**Test.** `tests/cli/test_job_faults.py`: `the_last_jobs_stop_is_not_taken_for_this_ones`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `the_last_jobs_stop_is_not_taken_for_this_ones`.

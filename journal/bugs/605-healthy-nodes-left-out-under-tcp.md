@@ -8,4 +8,4 @@
 
 **Fix.** Ranks state whom they wait for, in one form in all phases. The node that most others miss goes. See [the design](../facts-of-an-attempt.md).
 
-**Test.** `tests/cli/test_job_faults.py`: `only_the_node_that_is_cut_off_at_the_start_is_left_out`, `a_healthy_node_stays_although_most_are_silent`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `only_the_node_that_is_cut_off_at_the_start_is_left_out`, `a_healthy_node_stays_although_most_are_silent`.

@@ -8,4 +8,4 @@
 
 **Fix.** A task that exits without having stated `began`, while another has, costs its node. A failure before the ranks have met counts against its node if the others go on to wait for it. That takes two timeouts. Under MPI the rank holds back its abort for that, so a refusal by all ends with `srun` killing the tasks. See [the design](../facts-of-an-attempt.md).
 
-**Test.** `tests/cli/test_job_faults.py`: `a_spare_replaces_the_node_that_cannot_execute_the_program`, `a_node_that_alone_cannot_read_the_model_is_left_out`, `what_all_nodes_refuse_is_not_tried_again`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `a_spare_replaces_the_node_that_cannot_execute_the_program`, `a_node_that_alone_cannot_read_the_model_is_left_out`, `what_all_nodes_refuse_is_not_tried_again`.

@@ -8,4 +8,4 @@
 
 **Fix.** The ranks state the step at which they begin to simulate, and only a later save counts. The first fix had them state each save, but a rank can be killed between a save and its word, which CI showed under load. See [the design](../facts-of-an-attempt.md).
 
-**Test.** `tests/cli/test_job_faults.py`: `a_second_job_does_not_count_the_first_ones_saves`. `tests/cli/test_job_script.py`: `a_save_counts_although_its_rank_could_not_tell_of_it`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `a_second_job_does_not_count_the_first_ones_saves`. `tests/cli/jobs/test_job_script.py`: `a_save_counts_although_its_rank_could_not_tell_of_it`.

@@ -8,4 +8,4 @@
 
 **Fix.** On another number of tasks than the first attempt's, it gives that number, and `equal` for a list.
 
-**Test.** `tests/cli/test_job_faults.py`: `options_for_all_tasks_do_not_keep_fewer_from_going_on`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `options_for_all_tasks_do_not_keep_fewer_from_going_on`.

@@ -8,4 +8,4 @@
 
 **Fix.** The script gives `--threads` and `--processes` before the user's options. A user's `--threads` must therefore be repeated with each `sbatch`.
 
-**Test.** `tests/cli/test_job_faults.py`: `a_branch_and_a_continued_run_get_a_thread_for_each_core`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `a_branch_and_a_continued_run_get_a_thread_for_each_core`.

@@ -8,4 +8,4 @@
 
 **Fix.** A fact counts wherever it stands in a line, and the script clears the variables that would send the tasks' output elsewhere. See [the design](../facts-of-an-attempt.md).
 
-**Test.** `tests/cli/test_job_faults.py`: `labels_on_the_tasks_lines_change_nothing`.
+**Test.** `tests/cli/jobs/test_job_faults.py`: `labels_on_the_tasks_lines_change_nothing`.

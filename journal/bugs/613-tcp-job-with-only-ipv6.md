@@ -8,4 +8,4 @@
 
 **Fix.** It uses the transport's, which listens on both. `--interface` takes an IPv6 address that is not link-local, if there is none of IPv4.
 
-**Test.** `tests/cli/test_slurm.py`: `tasks_meet_on_nodes_with_only_ipv6`.
+**Test.** `tests/cli/jobs/test_slurm.py`: `tasks_meet_on_nodes_with_only_ipv6`.

@@ -8,4 +8,4 @@
 
 **Fix.** The lists are merged. A section that `--set` added stays, unless the file has an equal one or one of its name. One that `--set` removed stays away, unless the user has edited it.
 
-**Test.** `tests/cli/test_branch_files.py`: `a_list_of_sections_from_an_option_stays_beside_the_files_new_ones`.
+**Test.** `tests/cli/branches/test_branch_files.py`: `a_list_of_sections_from_an_option_stays_beside_the_files_new_ones`.

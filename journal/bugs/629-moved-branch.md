@@ -9,4 +9,4 @@
 **Fix.** An origin that is there is known by its run's id. For one that is gone, `run.json` has the path from the branch to it, as `origins_place`. Accepting any missing folder would have let a wrong name pass.
 A branch of 0.7.1 gets that key at its next `branch --resume`. If it has moved before, and its origin is gone, the refusal says so and gives the `resume` command.
 
-**Test.** `tests/cli/test_branch_changes.py`: `a_branch_knows_its_origin_after_both_were_moved`.
+**Test.** `tests/cli/branches/test_branch_changes.py`: `a_branch_knows_its_origin_after_both_were_moved`.

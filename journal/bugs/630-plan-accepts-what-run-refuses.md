@@ -8,4 +8,4 @@
 
 **Fix.** `plan` and `rehearse` make the same checks. They may have to draw every neuron's parameters for that. `plan` still cannot see what only the build finds, such as a mask with too few partners, and it accepts a `rescale`, since it also checks the files of branches.
 
-**Test.** `tests/cli/test_model_refusals.py`: `forecasts_refuse_the_neurons_that_a_run_refuses`.
+**Test.** `tests/cli/input/test_model_refusals.py`: `forecasts_refuse_the_neurons_that_a_run_refuses`.

@@ -8,4 +8,4 @@
 
 **Fix.** A projection that is loaded from the copy takes its place for messages from the file that the command gave, together with the survey of its edge file.
 
-**Test.** `tests/cli/test_model_refusals.py`: `a_refusal_of_the_build_names_the_users_line`.
+**Test.** `tests/cli/input/test_model_refusals.py`: `a_refusal_of_the_build_names_the_users_line`.

@@ -9,4 +9,4 @@
 **Fix.** A neuron with a conductance of less than two steps gets a tolerance in proportion to its leak, so that the errors stay below about 0.000002 mV together. The `aeif` models share that.
 Such a neuron needs more spans, by the eighth root of the factor, and its last digits change. A smaller tolerance for all would have changed the bits of every such model. Old runs keep the quirk `loose_series`.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: `the_errors_of_a_fast_conductance_do_not_add_up`.
+**Test.** `tests/cli/models/test_extreme_neurons.py`: `the_errors_of_a_fast_conductance_do_not_add_up`.

@@ -9,4 +9,4 @@
 **Fix.** A span that is still rough there is halved seven more times. That takes about 10^6 nS at 250 pF, so other neurons keep their bits, and such a step costs up to 128 times as much.
 The input decides whether a stored run was affected, so its model cannot tell.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: `the_strongest_conductances_stay_within_the_stated_error`.
+**Test.** `tests/cli/models/test_extreme_neurons.py`: `the_strongest_conductances_stay_within_the_stated_error`.

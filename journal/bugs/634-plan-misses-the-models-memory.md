@@ -9,4 +9,4 @@
 **Fix.** The reader counts the file's nodes and keys by their sizes, and `plan` adds that, and a measured 3 kB for each section. With 2 kB, the three models were planned at 118, 183 and 196 MB, and took 121, 182 and 216;
 a model of 10,000 small projections took 29% more than planned, so the figure was raised. Processes of one launcher share these pages, which the sum leaves out to be safe.
 
-**Test.** `test_a_long_model_file_takes_what_is_planned` in `tests/cli/test_memory.py`.
+**Test.** `test_a_long_model_file_takes_what_is_planned` in `tests/cli/planning/test_memory.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If `reference` gets a run's own `model/model.toml` and no duration, it takes the duration from that run's `run.json`. To rewrite the stored model at each extension would have changed a checked file on every machine.
 
-**Test.** `test_an_extended_run_equals_the_reference_of_its_stored_model` in `tests/cli/test_results.py`.
+**Test.** `test_an_extended_run_equals_the_reference_of_its_stored_model` in `tests/cli/results/test_results.py`.

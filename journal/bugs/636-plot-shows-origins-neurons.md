@@ -8,4 +8,4 @@
 
 **Fix.** It draws those that were sampled last.
 
-**Test.** `test_a_plot_draws_the_neurons_that_were_sampled_last` in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_a_plot_draws_the_neurons_that_were_sampled_last` in `tests/cli/results/test_readers_of_histories.py`.

@@ -11,4 +11,4 @@ The program's MPI ranks compare it in a gather that earlier releases make too, s
 
 An application of the library that uses MPI still has only `protocol_version`, which rose to 7.
 
-**Test.** `tests/cli/test_mixed_releases.py`.
+**Test.** `tests/cli/releases/test_mixed_releases.py`.

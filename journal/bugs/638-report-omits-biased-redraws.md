@@ -8,4 +8,4 @@
 
 **Fix.** [One judgement](../one-judgement.md) stores every reason there.
 
-**Test.** `test_biased_redraws_are_found_in_the_model_the_origin_and_the_log` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_biased_redraws_are_found_in_the_model_the_origin_and_the_log` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [One judgement](../one-judgement.md) gives the run's quirks, and both read the command's model with them.
 
-**Test.** `test_a_branch_with_a_biased_set_takes_its_own_command` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_a_branch_with_a_biased_set_takes_its_own_command` in `tests/cli/releases/test_earlier_mistakes.py`.

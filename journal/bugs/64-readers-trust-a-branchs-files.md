@@ -9,4 +9,4 @@
 **Fix.** `src/cli/run_reader.cpp` checks each file of the model at the moment when a reader needs it. So `spikes` as
 text still works beside such damage.
 
-**Test.** `tests/cli/test_sampled_records.py`: the two tests in which a reader refuses.
+**Test.** `tests/cli/results/test_sampled_records.py`: the two tests in which a reader refuses.

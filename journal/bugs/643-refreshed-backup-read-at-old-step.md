@@ -10,4 +10,4 @@
 At first, `branch` was then refused if the backup had been copied over the run, since its `run.json` has the shorter duration. So `require_saved_end` now accepts a saved step beyond the last one.
 The change alters the saved step for every caller, so it was held back until 3,000 seeds of the fault simulation had passed with it.
 
-**Test.** `test_merged_copies_are_read_and_branched_at_the_later_step` in `tests/cli/test_readers_of_folders.py`.
+**Test.** `test_merged_copies_are_read_and_branched_at_the_later_step` in `tests/cli/results/test_readers_of_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every branch stores its origin's id, also at step 0. Another run passes for the origin only with proof: an equal checkpoint, or at step 0 a model from which the command makes the same branch.
 
-**Test.** `tests/cli/test_branch_changes.py`: `a_run_of_another_seed_is_not_the_origin_even_without_a_checkpoint`.
+**Test.** `tests/cli/branches/test_branch_changes.py`: `a_run_of_another_seed_is_not_the_origin_even_without_a_checkpoint`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every run is checked.
 
-**Test.** `test_a_disk_without_the_record_is_refused_while_the_run_lives_and_after_a_crash` in `tests/cli/test_readers_of_folders.py`.
+**Test.** `test_a_disk_without_the_record_is_refused_while_the_run_lives_and_after_a_crash` in `tests/cli/results/test_readers_of_folders.py`.

@@ -6,4 +6,4 @@
 
 **Cause and fix** are those of [bug 519](519-woken-node-replaces-run-json.md).
 
-**Test.** `tests/cli/test_lost_locks.py`: `one_that_wakes_in_a_resume`. It uses a single machine, whose start is the same code.
+**Test.** `tests/cli/folders/test_lost_locks.py`: `one_that_wakes_in_a_resume`. It uses a single machine, whose start is the same code.

@@ -8,4 +8,4 @@
 
 **Fix.** A stored duration grows to the last saved step of any machine, and the log says so. A given one is still refused.
 
-**Test.** `tests/cli/test_copied_folders.py`: `an_older_backup_that_is_put_back_shortens_no_run`.
+**Test.** `tests/cli/folders/test_copied_folders.py`: `an_older_backup_that_is_put_back_shortens_no_run`.

@@ -18,5 +18,5 @@ still hold those runs.
 **What remains.** If such an origin was moved or removed, no file has the facts. The oldest known recorders then stand in; the
 weights at those times are right. A refusal would also meet the many branches that changed no recorder, which must open whole.
 
-**Test.** `tests/cli/test_sampled_records.py`: the two tests in which a branch keeps samples. One compares a chain of
+**Test.** `tests/cli/results/test_sampled_records.py`: the two tests in which a branch keeps samples. One compares a chain of
 five branches with the stored samples of a learning type.

@@ -8,4 +8,4 @@
 
 **Fix.** Both use `rename_or_error`, which counts the rename as done if the target now is the source's inode.
 
-**Test.** `tests/cli/test_failed_calls.py`: `a_rename_whose_answer_was_lost_counts_as_done`.
+**Test.** `tests/cli/disks/test_failed_calls.py`: `a_rename_whose_answer_was_lost_counts_as_done`.

@@ -23,4 +23,4 @@ The loss is large only beside a weight that is itself below about 1e-12 of a ste
 
 So the manual states the bound: each such pairing is less than 1e-12 of a step. NEST 3.11 confirms it, with 6.6e-13 of a step for the first lag past the cut.
 
-**Test.** `tests/cli/test_extreme_neurons.py`: `a_very_late_pairing_is_within_the_stated_error_of_nests`, which has NEST's weights on both sides of the cut.
+**Test.** `tests/cli/models/test_extreme_neurons.py`: `a_very_late_pairing_is_within_the_stated_error_of_nests`, which has NEST's weights on both sides of the cut.

@@ -9,4 +9,4 @@
 **Fix.** Links are followed, and the draft is made beside the last target. Following all of them would break `--output
 /dev/stdout` with a redirection, so a link in `/proc` is still written directly.
 
-**Test.** `tests/cli/test_whole_exports.py`: the first two tests.
+**Test.** `tests/cli/results/test_whole_exports.py`: the first two tests.

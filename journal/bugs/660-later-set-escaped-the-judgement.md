@@ -10,4 +10,4 @@
 Until such a run is resumed, each command on it replays its edits once more, without simulating. An edit that today's checks refuse ends the search, so that the run still opens for reading.
 Rounded weights are sought in the first and the last model only, since each search may take seconds. No test has a run whose last weights alone were rounded: listed weights that span nine powers of ten were not flagged.
 
-**Test.** `tests/cli/test_earlier_mistakes.py`: the cases `script-series` and `script-reset`, and the right run `script-current`.
+**Test.** `tests/cli/releases/test_earlier_mistakes.py`: the cases `script-series` and `script-reset`, and the right run `script-current`.

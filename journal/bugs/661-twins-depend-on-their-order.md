@@ -9,4 +9,4 @@
 **Fix.** The twin that starts first keeps its train, and the others send what they would with its delays, target by target. Among those that start together, one with a single delay goes first, and then the shortest.
 A first fix kept only one delay for all targets, and had to refuse a later twin of a stimulus with a delay for each. A twin of such a stimulus is drawn neuron by neuron, which is slower.
 
-**Test.** `test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins` and `test_a_later_twin_may_join_one_with_a_delay_for_each_target`, in `tests/cli/test_draws.py`.
+**Test.** `test_a_twins_spikes_depend_neither_on_the_order_nor_on_later_twins` and `test_a_later_twin_may_join_one_with_a_delay_for_each_target`, in `tests/cli/models/test_draws.py`.

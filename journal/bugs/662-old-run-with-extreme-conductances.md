@@ -12,4 +12,4 @@ A quirk would have put a further coefficient on the hot path, only to keep an er
 
 It is an estimate, since the input that arrived decides. Sources that all fire more than four times within `tau_syn` could pass the bound unnoticed. A strict bound would doubt ordinary runs.
 
-**Test.** The case `conductances` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** The case `conductances` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -9,4 +9,4 @@
 **Fix.** The scan passes over comments and TOML's four kinds of string. Elsewhere a value has at most one dot, so it counts the dots since the last `=`, comma or line break.
 To exempt only stored copies would have left a valid model file refused.
 
-**Test.** `tests/cli/test_model_refusals.py`: `the_dots_of_a_text_or_a_comment_are_no_keys`. The test after it guards the refusal.
+**Test.** `tests/cli/input/test_model_refusals.py`: `the_dots_of_a_text_or_a_comment_are_no_keys`. The test after it guards the refusal.

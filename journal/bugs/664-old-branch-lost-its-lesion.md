@@ -12,4 +12,4 @@ If the salt shows that an earlier release began the branch, its `--set` is read 
 
 That does not cover a gain that was changed in the file of `--model`, after the origin got the other part from `--set`. By the code, such a branch is flagged, and needs `resume` in place of its own command.
 
-**Test.** `tests/cli/test_earlier_mistakes.py`: the cases `cut-branch` and `halved-cut`, and `a_branchs_own_command_keeps_its_earlier_meaning`.
+**Test.** `tests/cli/releases/test_earlier_mistakes.py`: the cases `cut-branch` and `halved-cut`, and `a_branchs_own_command_keeps_its_earlier_meaning`.

@@ -12,4 +12,4 @@ Folders that were gathered inside another count only if they are of that epoch t
 
 **Cost.** One synced file on each machine in each epoch. A majority that is restored from backups needs `--accept-lost-steps`.
 
-**Test.** `tests/cli/test_rivals.py`: `an_old_folder_does_not_stand_for_a_replaced_machine`, `a_backup_from_the_last_epoch_does_not_stand_for_its_machine`, and the three after that.
+**Test.** `tests/cli/witness/test_rivals.py`: `an_old_folder_does_not_stand_for_a_replaced_machine`, `a_backup_from_the_last_epoch_does_not_stand_for_its_machine`, and the three after that.

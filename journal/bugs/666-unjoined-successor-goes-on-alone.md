@@ -10,4 +10,4 @@
 
 **Cost.** One key in `machine-N.json`.
 
-**Test.** `tests/cli/test_rivals.py`: `a_successor_that_has_not_joined_does_not_go_on_alone`.
+**Test.** `tests/cli/witness/test_rivals.py`: `a_successor_that_has_not_joined_does_not_go_on_alone`.

@@ -9,4 +9,4 @@ and said that they could not reach the only other disk. No release had this bug:
 
 **Fix.** It first knocked at a machine of the last generation, which left [bug 683](683-late-fellow-of-a-shared-folder.md). The knocks are now deleted, since [a new secret](../replaced-machines.md) does their job.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `two_disks_wait_for_a_third_machine_that_is_switched_off`.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `two_disks_wait_for_a_third_machine_that_is_switched_off`.

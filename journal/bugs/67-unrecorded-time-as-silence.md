@@ -18,6 +18,6 @@ The record cannot stand in: a neuron that was not recorded is like one that was 
 
 **What remains.** The refusal also meets branches that changed no recorder. And a branch that 0.5.0 made of such a run, or 0.4.0 of a branch of 0.3.0, has the later recorders without a mark, like one that has the right ones.
 
-**Test.** `test_the_plot_counts_no_unrecorded_time_as_silence` and `test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorded` in `tests/cli/test_sampled_records.py`, and
+**Test.** `test_the_plot_counts_no_unrecorded_time_as_silence` and `test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorded` in `tests/cli/results/test_sampled_records.py`, and
 `tests/python/test_trains.py`. The two remainders are expected failures in the first file: `test_the_plot_of_a_line_that_changed_no_recorder_needs_no_origin` and
 `test_a_branch_of_release_0_5_0_counts_no_time_that_its_lost_origins_did_not_record`.

@@ -14,4 +14,4 @@ The file had a like mistake: an eviction that was only tried counted as done, so
 
 **Cost.** Every start on several disks rewrites the file.
 
-**Test.** `tests/cli/test_rivals.py`: `a_resume_that_fails_does_not_forget_an_eviction`, and `tests/launch/rivals_test.cpp`.
+**Test.** `tests/cli/witness/test_rivals.py`: `a_resume_that_fails_does_not_forget_an_eviction`, and `tests/launch/rivals_test.cpp`.

@@ -12,4 +12,4 @@ The kernel's acknowledgements would not either, since a paused peer and a proxy 
 
 It costs a new kind of message, and a look at the clock for each read that ends inside a message. MPI shows only whole fragments, so there a link below 260 kbit/s still has its ends named. Nobody is evicted under MPI.
 
-**Test.** `tests/cli/test_cut_copies.py`: `a_slow_link_that_only_copies_take_gets_nobody_evicted`.
+**Test.** `tests/cli/evictions/test_cut_copies.py`: `a_slow_link_that_only_copies_take_gets_nobody_evicted`.

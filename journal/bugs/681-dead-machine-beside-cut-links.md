@@ -8,4 +8,4 @@
 
 **Fix.** Each silent machine is judged by itself. Those with fewer cut links than the worst end stay, and the others go together with that end. It costs nothing.
 
-**Test.** `a_first_machine_with_two_cut_links_is_evicted_although_another_is_dead` in `tests/cli/test_second_faults.py`.
+**Test.** `a_first_machine_with_two_cut_links_is_evicted_although_another_is_dead` in `tests/cli/evictions/test_second_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The knocks are deleted, since [a new secret](../replaced-machines.md) does their job. A `resume` again waits for any machine that is switched off.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `a_resume_waits_for_a_machine_that_is_switched_off`.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `a_resume_waits_for_a_machine_that_is_switched_off`.

@@ -8,4 +8,4 @@
 
 **Fix.** A disk keeps the record if its mark says that it holds some. Before its first segment it holds none, so the mark then stores that one is awaited, in one further byte. Earlier marks lack it.
 
-**Test.** `test_the_first_machine_is_read_while_its_record_lags` in `tests/cli/test_readers_of_folders.py`.
+**Test.** `test_the_first_machine_is_read_while_its_record_lags` in `tests/cli/results/test_readers_of_folders.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It raises the soft limit to the hard one, as a run does. Past that it still fails with the system's message.
 
-**Test.** `test_compare_takes_more_samplers_than_the_usual_limit_of_open_files` in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_compare_takes_more_samplers_than_the_usual_limit_of_open_files` in `tests/cli/results/test_readers_of_histories.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Another run must have the very step. An origin that was made anew and then extended is refused too, and `resume` still takes the branch.
 
-**Test.** `test_an_origin_that_was_made_anew_with_another_length_is_not_the_origin` in `tests/cli/test_branch_changes.py`.
+**Test.** `test_an_origin_that_was_made_anew_with_another_length_is_not_the_origin` in `tests/cli/branches/test_branch_changes.py`.

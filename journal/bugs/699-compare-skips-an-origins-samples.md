@@ -8,4 +8,4 @@
 
 **Fix.** What a branch keeps of its origins' recordings now includes their multimeters' quantities. A branch of an earlier release has them for its direct origin only, and older samples are counted as left out.
 
-**Test.** `test_compare_pairs_an_origins_samples_after_a_branch_has_added_a_quantity` in `tests/cli/test_readers_of_histories.py`.
+**Test.** `test_compare_pairs_an_origins_samples_after_a_branch_has_added_a_quantity` in `tests/cli/results/test_readers_of_histories.py`.

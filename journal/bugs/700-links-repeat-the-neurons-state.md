@@ -22,4 +22,4 @@ The test below has 170 MB, and so passed. But `least_room_for_slices` with its f
 So the change would have cost a new stored form of links, and left the bug. The spikes and the targets' history stay in each link, since the replay reads them.
 A further cause is likely, though we did not measure it: `find_room` keeps 9 of 64 slices spare, which makes 2.28 times the weights before any other byte.
 
-**Test.** `a_whole_chain_fits_on_a_disk_of_little_more_than_twice_the_weights` in `tests/cli/test_room_for_slices.py` runs on a disk of that size. It passes with the 10 kB, and is an expected failure without them.
+**Test.** `a_whole_chain_fits_on_a_disk_of_little_more_than_twice_the_weights` in `tests/cli/disks/test_room_for_slices.py` runs on a disk of that size. It passes with the 10 kB, and is an expected failure without them.

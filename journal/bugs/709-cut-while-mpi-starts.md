@@ -9,4 +9,4 @@
 **Fix.** Each rank also calls those whose distance from it, round the ring of ranks, is a power of two. Rings, trees and butterflies use such links. It costs up to 2 log2 P empty messages for each rank.
 Calling all would open P² connections. A collective that takes another link can still hang unnamed until the timeout.
 
-**Test.** `an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out` in `tests/cli/test_job_faults.py`, where a mock loses the messages.
+**Test.** `an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out` in `tests/cli/jobs/test_job_faults.py`, where a mock loses the messages.

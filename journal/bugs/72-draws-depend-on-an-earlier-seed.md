@@ -10,4 +10,4 @@
 of the seed, and only for what is random. Draws go by a neuron's place among the targets, so the same seed before two
 like `Connect`s gives twins, as in NEST. Models without the key keep their bits.
 
-**Test.** `tests/data/pynest/seeds.py`, beside what NEST prints for it. `tests/cli/test_draws.py` tests the key.
+**Test.** `tests/data/pynest/seeds.py`, beside what NEST prints for it. `tests/cli/models/test_draws.py` tests the key.

@@ -8,4 +8,4 @@
 
 **Fix.** The judgement stores which of such a branch's gains are the script's, in `scripts_gains`. A new branch reads its origin with those set apart, and without the idle gains of learning projections. With `--model` nothing is set apart, since the user's file then shows the gains that count.
 
-**Test.** `test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_of_its_run` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_a_gain_acts_on_a_scripts_weights_in_an_old_branch_of_its_run` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -13,4 +13,4 @@ errors are wrapped in several places and cross between processes as text, so a t
 A rank that waits at the rendezvous touches its own note once a second. If the disk hangs for all, so does that rank, and the time does not count. A node whose mount alone hangs is still left out.
 A sign of life from the rank that hangs was not built, since it would have kept that node too.
 
-**Tests.** `tests/cli/test_job_faults.py`: `a_node_that_comes_too_late_for_the_disks_last_blocks_stays`, `a_disk_that_hangs_for_all_costs_not_the_node_that_comes_last`.
+**Tests.** `tests/cli/jobs/test_job_faults.py`: `a_node_that_comes_too_late_for_the_disks_last_blocks_stays`, `a_disk_that_hangs_for_all_costs_not_the_node_that_comes_last`.

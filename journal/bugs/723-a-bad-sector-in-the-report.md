@@ -12,4 +12,4 @@ So a minority still needs `--accept-lost-steps`.
 A read error in each kind of file, on three disks and gathered, and a reading of the callers, showed three more places. The intake copied the report of a subfolder that was ahead, and `--hosts localhost` read the stored list: both now go on.
 A command that does need its machine file now says how to do without it. An unreadable `changes.log` in a gathered folder still stops the command, with its advice, if that file may be longer than every readable one.
 
-**Tests.** `tests/cli/test_unreadable_notes.py`.
+**Tests.** `tests/cli/disks/test_unreadable_notes.py`.

@@ -12,5 +12,5 @@ An outage that outlasts ten attempts ends the job, or requeues it, like a full d
 A rule that a majority must remain was not built: it would give up a job whose few connected nodes can go on. Two nodes cannot tell an outage from one bad node, which a job must outlive.
 So there the second goes once two attempts in a row have saved nothing. That costs such a job up to two more timeouts, and a longer outage still costs it a node.
 
-**Tests.** `an_outage_of_the_whole_network_is_no_nodes_fault` in `tests/cli/test_job_faults.py`, and `a_node_is_left_out_only_if_others_fare_better` in `tests/cli/test_job_script.py`.
+**Tests.** `an_outage_of_the_whole_network_is_no_nodes_fault` in `tests/cli/jobs/test_job_faults.py`, and `a_node_is_left_out_only_if_others_fare_better` in `tests/cli/jobs/test_job_script.py`.
 Under a real Slurm with a timeout of 10 s, outages of 7.5, 9 and 30 s cost no node, over TCP and PMIx.

@@ -8,4 +8,4 @@
 
 **Fix.** It follows the `scripts_gains` of [bug 720](720-gain-on-an-old-branch-of-a-script.md) from branch to branch. It now also finds an origin that was moved together with its branch and lies beside it. If the branch in between is gone, nothing stored tells that a gain was a script's.
 
-**Test.** `test_a_gain_that_met_a_scripts_weights_is_found_behind_a_plain_branch` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_a_gain_that_met_a_scripts_weights_is_found_behind_a_plain_branch` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The first twin is chosen for each target, among those that reach its counterpart, by the first step in which they send.
 
-**Test.** `test_a_late_twin_changes_no_earlier_spike` in `tests/cli/test_draws.py`.
+**Test.** `test_a_late_twin_changes_no_earlier_spike` in `tests/cli/models/test_draws.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The refusal and the manual now say what holds. The rest is the open part of [bug 575](575-old-position-as-stream.md), which shows why no fix is possible.
 
-**Test.** `test_an_old_position_behind_a_removed_population_is_refused` in `tests/cli/test_draws.py`.
+**Test.** `test_an_old_position_behind_a_removed_population_is_refused` in `tests/cli/models/test_draws.py`.

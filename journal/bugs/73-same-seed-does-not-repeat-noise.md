@@ -11,5 +11,5 @@ in which they send, and their streams go by that order, since NEST draws only wh
 serves four steps of Poisson counts, so a start that is no multiple of four takes two blocks: those draws cost twice the
 time.
 
-**Test.** `tests/data/pynest/seeds.py`, beside what NEST prints for it. `tests/cli/test_draws.py` has all four offsets,
+**Test.** `tests/data/pynest/seeds.py`, beside what NEST prints for it. `tests/cli/models/test_draws.py` has all four offsets,
 against the reference.

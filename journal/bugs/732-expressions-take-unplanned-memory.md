@@ -8,4 +8,4 @@
 
 **Fix.** The block is kept for the next expression, and `plan` counts the terms.
 
-**Test.** The case `expressions` of `test_a_long_model_file_takes_what_is_planned` in `tests/cli/test_memory.py`.
+**Test.** The case `expressions` of `test_a_long_model_file_takes_what_is_planned` in `tests/cli/planning/test_memory.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts them.
 
-**Test.** The case `twins` of `test_a_long_model_file_takes_what_is_planned` in `tests/cli/test_memory.py`.
+**Test.** The case `twins` of `test_a_long_model_file_takes_what_is_planned` in `tests/cli/planning/test_memory.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Once such a run has been resumed, its `run.json` gives the duration too.
 
-**Test.** `test_an_extended_kept_run_equals_the_reference_of_its_log` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_an_extended_kept_run_equals_the_reference_of_its_log` in `tests/cli/releases/test_earlier_mistakes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A folder's standing has the last epoch that it has joined itself, and it is no copy in that one. `joined` alone would not do: a backup that was made between joining and marking has that too.
 
-**Test.** `a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_marks` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_marks` in `tests/cli/witness/test_replaced_machines.py`.

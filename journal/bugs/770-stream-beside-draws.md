@@ -8,5 +8,5 @@
 To let it overrule the `draws` would have changed the records of stored models. Stored runs and branches with such a stream have the quirk `ignored_streams`, and must be accepted.
 A branch that removes several stimuli could leave a kept stream above that number, so it gives the section a low one. An earlier release's branch of that kind is doubted, though it is right.
 
-**Tests.** `tests/cli/test_draws.py`: `a_stream_that_draws_would_overrule_is_refused` and `a_branch_may_remove_many_stimuli_before_one_with_draws`.
+**Tests.** `tests/cli/models/test_draws.py`: `a_stream_that_draws_would_overrule_is_refused` and `a_branch_may_remove_many_stimuli_before_one_with_draws`.
 `tests/python/test_nest_branch_stimuli.py`: `a_stored_branch_with_unasked_noise_goes_on_only_when_accepted`, on branches of 0.7.1 that bugs 701 and 702 have hit.

@@ -9,4 +9,4 @@
 **Fix.** A wider grid stores a sum of 0 before any that is beyond the plain grid's limit. Without it, such a sum stops the run as it did. That costs 9 bytes for each such neuron and window of steps.
 A mark in `run.json` would have had to follow the checkpoint into branches. Runs with `sum_keys` were left out, which was [bug 910](910-overflowed-sum-of-another-grid.md).
 
-**Test.** `tests/cli/test_input_limits.py`: `more_room_does_not_hide_that_an_earlier_release_saved_a_rounded_sum`.
+**Test.** `tests/cli/models/test_input_limits.py`: `more_room_does_not_hide_that_an_earlier_release_saved_a_rounded_sum`.

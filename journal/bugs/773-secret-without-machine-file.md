@@ -8,4 +8,4 @@
 
 **Fix.** The launchers also count the secrets that the mark has [for the library](710-library-demands-no-new-secret.md). The last secret's path is still only in the lost file.
 
-**Test.** `tests/cli/test_replaced_machines.py`: `a_disk_that_has_lost_its_machine_file_still_knows_its_secret`.
+**Test.** `tests/cli/witness/test_replaced_machines.py`: `a_disk_that_has_lost_its_machine_file_still_knows_its_secret`.

@@ -34,5 +34,5 @@ This is reasoning; none of them was built. The expected failure made its images 
 
 **The fix in 0.9.0.** [The witness](../witness.md) names the last save outside the disks, so no image can pass for a later one. Without a witness, the lost third disk needs `--accept-missing-disks`.
 
-**Test.** In `tests/cli/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted`. `Rivals.AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves`.
+**Test.** In `tests/cli/witness/test_rivals.py`, `old_images_of_two_disks_do_not_stand_for_their_machines` and `nor_do_they_while_two_of_five_machines_wait`. `nor_do_they_if_the_third_disk_is_lost_but_its_machine_has_not_rebooted`. `Rivals.AnImageFromBeforeTheFirstMarkOfAnEpochLacksItsSaves`.
 `nor_do_whole_images_once_the_third_disk_is_lost` tests the witness. The earlier expected failures kept only the marks, so the run began at step 0 with a notice. This one keeps all files, and 0.8.2 goes back without a word.

@@ -10,4 +10,4 @@
 
 **Cost.** A run that is copied whole and takes in an empty folder in the same command needs a new secret. So does one lost disk of three together with another's `machine-N.json`.
 
-**Test.** `nor_do_two_backups_beside_a_folder_that_knows_less` and `nor_do_two_backups_that_lack_their_machine_files` in `tests/cli/test_rivals.py`.
+**Test.** `nor_do_two_backups_beside_a_folder_that_knows_less` and `nor_do_two_backups_that_lack_their_machine_files` in `tests/cli/witness/test_rivals.py`.

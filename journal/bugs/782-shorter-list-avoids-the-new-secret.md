@@ -11,4 +11,4 @@ Once a run has needed a new secret, `barred_secrets` in `run.json` keeps the ear
 
 **Cost.** A new secret for a list that keeps several disks, but fewer than half.
 
-**Test.** `a_list_that_leaves_out_most_disks_needs_a_new_secret` and `the_old_secret_stays_refused_once_a_new_one_was_needed` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_list_that_leaves_out_most_disks_needs_a_new_secret` and `the_old_secret_stays_refused_once_a_new_one_was_needed` in `tests/cli/witness/test_replaced_machines.py`.

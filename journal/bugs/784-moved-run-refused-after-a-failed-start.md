@@ -8,5 +8,5 @@
 
 **Fix.** A copy counts as staying once it has joined an epoch itself, which `joined_itself` in `machine-N.json` tells. That was fixed while the finder tested an earlier build.
 
-**Test.** `a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_marks` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_run_that_was_copied_whole_needs_none_after_a_crash_between_its_first_marks` in `tests/cli/witness/test_replaced_machines.py`.
 With the fix taken out again, the test was seen to fail.

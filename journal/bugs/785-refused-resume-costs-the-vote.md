@@ -8,4 +8,4 @@
 
 **Fix.** The note stays until the launcher enters generations that it lacks, and is removed before any other machine hears of those. So a second crash during the start keeps the vote too. `generation_simulation` follows the same rule.
 
-**Test.** `a_refused_resume_does_not_cost_the_machine_its_vote` in `tests/cli/test_second_faults.py`.
+**Test.** `a_refused_resume_does_not_cost_the_machine_its_vote` in `tests/cli/evictions/test_second_faults.py`.

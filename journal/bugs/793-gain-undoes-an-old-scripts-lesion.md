@@ -8,4 +8,4 @@
 
 **Fix.** A 0 is the user's only if the origin had another gain. A branch with a file passes on those that it leaves alone.
 
-**Test.** `test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_a_scripts_weights_outlast_a_branch_with_a_copy_of_the_old_model` in `tests/cli/releases/test_earlier_mistakes.py`.

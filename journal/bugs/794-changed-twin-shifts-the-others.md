@@ -9,4 +9,4 @@
 **Fix.** Release 0.8.0 only let a silent twin keep its turn. It still shifted the others if the first was removed, or got another delay or a later start.
 Now such a branch [stores the origin's first twins](../first-twins.md). A branch of 0.8.0 with a shifted train must be accepted, and then keeps that release's trains.
 
-**Tests.** `tests/cli/test_branch_twins.py`, and the cases `delayed*` in `tests/cli/test_earlier_mistakes.py`.
+**Tests.** `tests/cli/branches/test_branch_twins.py`, and the cases `delayed*` in `tests/cli/releases/test_earlier_mistakes.py`.

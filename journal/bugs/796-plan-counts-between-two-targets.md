@@ -8,4 +8,4 @@
 
 **Fix.** It counts at most one group for each target.
 
-**Test.** `test_stimuli_of_distant_neurons_are_not_planned_for_all_between` in `tests/cli/test_memory.py`.
+**Test.** `test_stimuli_of_distant_neurons_are_not_planned_for_all_between` in `tests/cli/planning/test_memory.py`.

@@ -10,4 +10,4 @@ work since the save before.
 **Fix.** It gives up only if some rank has been silent or cut off for 8 s on end, within a wait of 10 s. So a rank that is named for a
 moment costs no save either. The cost: a stop can now take up to `--progress-timeout`. A second Ctrl-C still ends it at once.
 
-**Test.** `tests/cli/test_endings.py`: `a_stop_waits_for_a_save_that_is_only_slow` holds one rank's sync for 14 s.
+**Test.** `tests/cli/saving/test_endings.py`: `a_stop_waits_for_a_save_that_is_only_slow` holds one rank's sync for 14 s.

@@ -9,4 +9,4 @@
 **Fix.** A file without a mark counts as the user's own only if the plain values of its synapse types, populations and projections stand in that file's order, and the file does not have the order of the run's copy. Otherwise `branch` asks.
 The price is a question for a user who has reordered those keys, or whose file is all alphabetical. A copy that was put into the very order of the user's file cannot be told from that file, and counts as it.
 
-**Test.** `so_does_a_copy_that_has_lost_its_mark` in `tests/cli/test_branch_files.py`.
+**Test.** `so_does_a_copy_that_has_lost_its_mark` in `tests/cli/branches/test_branch_files.py`.

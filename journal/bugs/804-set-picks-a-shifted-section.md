@@ -8,4 +8,4 @@
 
 **Fix.** A position from the first shifted section on is refused, and a name works. Counting as in the file was weighed, but a user may as well count in the origin's `model.toml`, and a command that did so would silently change its meaning.
 
-**Test.** `a_position_that_the_origins_option_has_shifted_picks_no_section` in `tests/cli/test_branch_files.py`.
+**Test.** `a_position_that_the_origins_option_has_shifted_picks_no_section` in `tests/cli/branches/test_branch_files.py`.

@@ -10,7 +10,7 @@
 gives all new weights to the last bit. Writing the weight as 1 and the number as the gain would
 have needed no C++, but misleads whoever changes a written model.
 
-**Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/test_rescale.py` tests the
+**Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/branches/test_rescale.py` tests the
 key.
 
 **Weights that no ratio gives.** In 0.5.0, many different weights that were scaled twice, or divided, were still
@@ -22,4 +22,4 @@ lists only those that a synapse would deliver
 otherwise: any onto `iaf_psc_delta`, and elsewhere those that round to another float32. Equal weights that are to differ
 by a bit are refused. Each listed weight adds about 40 bytes to the model file, which every start reads. A chain of
 branches keeps past lists only if it has sampled fixed weights. `tests/python/test_nest_scaling.py`,
-`test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them` and `tests/cli/test_branch_keys.py` show it.
+`test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them` and `tests/cli/branches/test_branch_keys.py` show it.

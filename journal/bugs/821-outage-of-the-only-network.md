@@ -8,4 +8,4 @@
 
 **Fix.** Silence is [in doubt](../facts-of-an-attempt.md#what-counts-as-evidence) if it is that of all other nodes, or if a silent rank's lines arrive late. It then has to repeat. A job whose other nodes all hang, such as the second of two, loses one more timeout.
 
-**Test.** `what_an_outage_may_explain_counts_only_twice_in_a_row` in `tests/cli/test_job_script.py`.
+**Test.** `what_an_outage_may_explain_counts_only_twice_in_a_row` in `tests/cli/jobs/test_job_script.py`.

@@ -11,4 +11,4 @@ See [the meetings](../replaced-machines.md#meetings) for the ways that were reje
 
 The same mistake stood in two more places. Successors could have marks under a new secret that the staying disk took for unused, and gave to their own successors. And a start that fails early leaves its epoch's number to the next, so its folders passed for members of that one.
 
-**Tests.** In `tests/cli/test_replaced_machines.py`: `one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor` and `successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mark`. The tests of meetings in `tests/launch/rivals_test.cpp`.
+**Tests.** In `tests/cli/witness/test_replaced_machines.py`: `one_that_died_in_the_recovery_of_a_successor_does_not_vouch_for_the_predecessor` and `successors_use_up_a_new_secret_though_the_machine_that_stays_has_no_mark`. The tests of meetings in `tests/launch/rivals_test.cpp`.

@@ -8,4 +8,4 @@
 
 **Fix.** The roll call tries those links too, at up to log2 P more empty messages for each rank. That alone changed nothing under a real Slurm. Its result now stands until the transports are made. An MPI with yet other patterns can still hang unnamed.
 
-**Test.** `an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out` in `tests/cli/test_job_faults.py`.
+**Test.** `an_end_of_a_link_that_is_cut_while_mpi_starts_is_left_out` in `tests/cli/jobs/test_job_faults.py`.

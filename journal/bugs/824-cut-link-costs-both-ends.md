@@ -8,4 +8,4 @@
 
 **Fix.** A node is cleared once the far ends of all its failed links have gone.
 
-**Test.** `a_cut_link_costs_one_of_its_ends` in `tests/cli/test_job_script.py`.
+**Test.** `a_cut_link_costs_one_of_its_ends` in `tests/cli/jobs/test_job_script.py`.

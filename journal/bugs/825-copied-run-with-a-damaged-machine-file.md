@@ -8,4 +8,4 @@
 
 **Fix.** On three disks or more, [it counts as a copy](781-two-backups-count-as-staying.md). On two, such a run still needs a new secret, since it looks like an original beside a backup.
 
-**Test.** `nor_does_a_copy_of_three_disks_with_a_damaged_machine_file` in `tests/cli/test_replaced_machines.py`.
+**Test.** `nor_does_a_copy_of_three_disks_with_a_damaged_machine_file` in `tests/cli/witness/test_replaced_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Beside stored files, it counts if it has the key `copy_id`, which spikemux writes. A copy that 0.7.1 or earlier wrote lacks the key, so such a disk is still refused after the same damage.
 
-**Test.** `a_machine_rejoins_with_only_its_model_and_its_steps_intact` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `a_machine_rejoins_with_only_its_model_and_its_steps_intact` in `tests/cli/folders/test_folders_short_of_a_file.py`.

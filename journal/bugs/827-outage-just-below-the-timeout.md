@@ -8,4 +8,4 @@
 
 **Fix.** It also keeps what a rank has stated twice in a row during the wait. If by that all missed all, the verdict is [in doubt](../facts-of-an-attempt.md#what-counts-as-evidence), and has to repeat.
 
-**Test.** `what_an_outage_may_explain_counts_only_twice_in_a_row` in `tests/cli/test_job_script.py`.
+**Test.** `what_an_outage_may_explain_counts_only_twice_in_a_row` in `tests/cli/jobs/test_job_script.py`.

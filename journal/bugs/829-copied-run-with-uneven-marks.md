@@ -8,4 +8,4 @@
 
 **Fix.** Whether a run was copied whole now goes only by whether each folder's mark is a copy, whatever it has joined since.
 
-**Test.** `nor_does_a_copy_whose_marks_were_uneven_after_another_crash` in `tests/cli/test_replaced_machines.py`.
+**Test.** `nor_does_a_copy_whose_marks_were_uneven_after_another_crash` in `tests/cli/witness/test_replaced_machines.py`.

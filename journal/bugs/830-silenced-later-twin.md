@@ -8,4 +8,4 @@
 
 **Fix.** Its turn is the first step in which it would send if no rate were 0.
 
-**Test.** `test_a_silenced_later_twin_stays_behind_the_first` in `tests/cli/test_draws.py`.
+**Test.** `test_a_silenced_later_twin_stays_behind_the_first` in `tests/cli/models/test_draws.py`.

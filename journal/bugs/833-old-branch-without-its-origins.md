@@ -14,4 +14,4 @@ That flag was weighed as the way past the refusal. But a user who gives it for a
 
 **Cost.** A model that only has such names is asked needlessly. A branch that 0.8.0 made of such a run shows nothing once that run is gone too, and neither does its `branch --model` of a first branch.
 
-**Test.** The two `test_a_gain_does_not_undo_` tests, and `test_an_old_branch_that_may_have_replaced_a_scripts_gain_is_doubted_without_its_origins`, in `tests/cli/test_earlier_mistakes.py`.
+**Test.** The two `test_a_gain_does_not_undo_` tests, and `test_an_old_branch_that_may_have_replaced_a_scripts_gain_is_doubted_without_its_origins`, in `tests/cli/releases/test_earlier_mistakes.py`.

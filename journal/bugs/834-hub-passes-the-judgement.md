@@ -11,4 +11,4 @@ Runs that 0.8.0 has passed are [judged again](../one-judgement.md#a-second-relea
 
 **Cost.** The bound is loose for edge files and masks. Until such an old run of `iaf_cond_exp` is resumed, each command on it may draw its connections on one thread, 20 million at a time.
 
-**Tests.** The three about hubs in `tests/launch/earlier_conductances_test.cpp`, and the cases `*hub*` in `tests/cli/test_earlier_mistakes.py`.
+**Tests.** The three about hubs in `tests/launch/earlier_conductances_test.cpp`, and the cases `*hub*` in `tests/cli/releases/test_earlier_mistakes.py`.

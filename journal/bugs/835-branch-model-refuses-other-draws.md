@@ -10,4 +10,4 @@
 To drop the `stream` would have changed the digest, so that `branch --resume` no longer knew a branch of 0.8.0. A chain of branches could not have repeated its `--set` either.
 The model of a branch that 0.8.0 made is still refused, since nothing in it tells which key was edited. The message now says to remove the `stream`.
 
-**Test.** `test_the_model_of_a_branch_with_a_new_stream_takes_other_draws` in `tests/cli/test_draws.py`.
+**Test.** `test_the_model_of_a_branch_with_a_new_stream_takes_other_draws` in `tests/cli/models/test_draws.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A new folder is too, and is removed if it is empty. A rename or a removal can still meet a link in that moment.
 
-**Test.** `test_a_link_that_appears_while_a_folder_is_made_leaves_nothing_behind` in `tests/cli/test_linked_folders.py`.
+**Test.** `test_a_link_that_appears_while_a_folder_is_made_leaves_nothing_behind` in `tests/cli/folders/test_linked_folders.py`.

@@ -9,5 +9,5 @@
 **Fix.** While links are cut, a rank's fact names only itself, the missing ranks and the far ends of its own links (`Liveness::own_view`). `status` still names all ends, and the script's vote is unchanged.
 A further fact with `Liveness::unreachable` was rejected, since that has only one peer.
 
-**Test.** `Liveness.TellsARanksOwnCutLinksFromThoseOfOthers` has what the ranks see. `a_node_with_several_cut_links_goes_and_its_peers_stay` in `tests/cli/test_job_script.py` replays it; it replaces the expected failure, which replayed the old facts.
+**Test.** `Liveness.TellsARanksOwnCutLinksFromThoseOfOthers` has what the ranks see. `a_node_with_several_cut_links_goes_and_its_peers_stay` in `tests/cli/jobs/test_job_script.py` replays it; it replaces the expected failure, which replayed the old facts.
 With the fix taken out again, the test was seen to fail.

@@ -12,4 +12,4 @@ A folder whose mark could not be listed was left out of the count, with the same
 
 **Cost.** Two `statx` for each mark on several disks. A run of 0.8.0 that was copied whole, and has lost one of those files, needs a new secret once.
 
-**Test.** `two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file` in `tests/cli/test_replaced_machines.py`.
+**Test.** `two_backups_need_a_new_secret_beside_an_original_with_a_damaged_machine_file` in `tests/cli/witness/test_replaced_machines.py`.

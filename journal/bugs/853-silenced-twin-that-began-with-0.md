@@ -8,4 +8,4 @@
 
 **Fix.** The branch [stores the origin's first twins](../first-twins.md), so the present turns no longer count.
 
-**Test.** The case `stepped` of `test_an_untouched_twin_keeps_its_train` in `tests/cli/test_branch_twins.py`.
+**Test.** The case `stepped` of `test_an_untouched_twin_keeps_its_train` in `tests/cli/branches/test_branch_twins.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A comment is a row of units only if one of its two cells is a known unit. `milliseconds` counts as ms.
 
-**Test.** `test_a_comment_may_give_the_columns_types` in `tests/cli/test_edge_rows.py`.
+**Test.** `test_a_comment_may_give_the_columns_types` in `tests/cli/models/test_edge_rows.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The writer waits for room.
 
-**Test.** `test_an_export_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/test_whole_exports.py`.
+**Test.** `test_an_export_waits_for_a_full_pipe_that_does_not_block` in `tests/cli/results/test_whole_exports.py`.

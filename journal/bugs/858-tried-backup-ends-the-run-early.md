@@ -10,4 +10,4 @@
 Ranking by steps alone was rejected: after a crash the first disk's record is often ahead, so an old `run.json` on it would have won. A backup that was tried last, and further than the run, still counts as the user's latest command. Nothing tells it from two old disks.
 [Bug 952](952-backup-tried-last-sets-the-options.md) has since extended this to all options, and ended the question for most copies.
 
-**Test.** `one_disk_from_a_tried_backup_shortens_no_run` in `tests/cli/test_copied_folders.py`.
+**Test.** `one_disk_from_a_tried_backup_shortens_no_run` in `tests/cli/folders/test_copied_folders.py`.

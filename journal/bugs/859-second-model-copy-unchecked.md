@@ -8,4 +8,4 @@
 
 **Fix.** One rank for each further disk checks its copy in each epoch, and at the end. If it is damaged, the machine rejoins and fetches it, as it did for edges. That reads the model's files twice more in a run, and once more in each recovery.
 
-**Test.** `a_recovery_mends_each_disks_model` and `a_finished_run_has_its_model_on_every_disk` in `tests/cli/test_damaged_edges.py`.
+**Test.** `a_recovery_mends_each_disks_model` and `a_finished_run_has_its_model_on_every_disk` in `tests/cli/disks/test_damaged_edges.py`.

@@ -14,4 +14,4 @@ The user may then fetch the missing folders, as the refusal advises, while the b
 
 **Cost.** Each member reads its origin's mark and machine files once more. The launchers' messages have changed: protocol 9. After the true loss of a majority, a branch needs the option.
 
-**Test.** The first three of `tests/cli/test_forgotten_machines.py`.
+**Test.** The first three of `tests/cli/machines/test_forgotten_machines.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The guards against failed reads and machines that have left, and the notice of a loss, also go by the furthest intact mark of any disk. The clean-up still goes by epochs. It costs one more look at the marks, and one reduction, in each recovery.
 
-**Test.** `tests/cli/test_refreshed_backups.py`.
+**Test.** `tests/cli/witness/test_refreshed_backups.py`.

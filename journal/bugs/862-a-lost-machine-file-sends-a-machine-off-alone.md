@@ -13,4 +13,4 @@ The mark's number of disks would have needed no new key, but refuses too much: a
 
 **Cost.** One further key in format 5. A folder of an earlier release gets it with its next command, and until then cannot be told from a job's.
 
-**Test.** The last two of `tests/cli/test_forgotten_machines.py`.
+**Test.** The last two of `tests/cli/machines/test_forgotten_machines.py`.

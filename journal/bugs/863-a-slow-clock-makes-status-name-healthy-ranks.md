@@ -8,4 +8,4 @@
 
 **Fix.** If a live rank of another machine seems silent, the reader watches it for up to 2.5 s, and names it only if it writes nothing meanwhile. `status` then takes up to that much longer. A file system that shows writes later than that can still mislead it.
 
-**Test.** `tests/cli/test_clocks.py`.
+**Test.** `tests/cli/machines/test_clocks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A recovery that no save will follow also copies the lone files of the older checkpoint, and of what that builds on, if there is room (`recovery/fallback_mending`). It reads them all once for that. A run that goes on closes the gap only with its next save: copies in an earlier layout could take the room that this save needs. A second copy on the single disk was rejected, since that would need room for four checkpoints.
 
-**Test.** `tests/cli/test_refilled_disks.py`.
+**Test.** `tests/cli/disks/test_refilled_disks.py`.

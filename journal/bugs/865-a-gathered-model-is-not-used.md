@@ -8,4 +8,4 @@
 
 **Fix.** It also looks in the folders inside, for a file with the right checksum, and prints the command that puts it back.
 
-**Test.** `test_the_model_is_put_back_from_a_gathered_folder` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_the_model_is_put_back_from_a_gathered_folder` in `tests/cli/folders/test_folders_short_of_a_file.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** There, its name is enough, as that of `run.json` already was. A folder that has lost this file too is still refused, with the name to move.
 
-**Test.** `test_a_machine_rejoins_with_only_its_steps_intact` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_a_machine_rejoins_with_only_its_steps_intact` in `tests/cli/folders/test_folders_short_of_a_file.py`.

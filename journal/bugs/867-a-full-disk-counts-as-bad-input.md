@@ -8,4 +8,4 @@
 
 **Fix.** A full disk or quota is now a fault of the disk there too.
 
-**Test.** `test_a_disk_without_room_for_the_folder_is_no_bad_input` in `tests/cli/test_folders_short_of_a_file.py`.
+**Test.** `test_a_disk_without_room_for_the_folder_is_no_bad_input` in `tests/cli/folders/test_folders_short_of_a_file.py`.

@@ -10,4 +10,4 @@
 
 Earlier branches keep their bits and resume unasked: their `model.toml` says truly what they simulate, and `branch` had listed the stimulus as new. `saved-with.toml` now has `follows_populations`, so that `branch --resume` reads an earlier branch's command as its release did.
 
-**Test.** `tests/cli/test_branch_stimuli.py`: `new_names_of_populations_change_no_spike`, `the_command_of_an_earlier_releases_branch_keeps_its_meaning`.
+**Test.** `tests/cli/branches/test_branch_stimuli.py`: `new_names_of_populations_change_no_spike`, `the_command_of_an_earlier_releases_branch_keeps_its_meaning`.

@@ -8,4 +8,4 @@
 
 **Fix.** So is one that has a stored file's name, is what the origin has or was given for that projection, and is not beside the copy.
 
-**Test.** `tests/cli/test_branch_files.py`: `a_copy_of_the_runs_model_finds_the_origins_edge_files`.
+**Test.** `tests/cli/branches/test_branch_files.py`: `a_copy_of_the_runs_model_finds_the_origins_edge_files`.

@@ -9,4 +9,4 @@
 **Fix.** `rival_pairs` finds the pairings that take no more edits, or whose unnamed stimulus also has all of the old one's values but the times. If one of them would give another value, `branch` refuses and names the `--set` options that settle it.
 Only swaps of two pairs are tried. Which of the two keeps the noise still goes by similarity. Earlier branches are treated as in [bug 871](871-renaming-undoes-a-set.md).
 
-**Test.** `tests/cli/test_branch_stimuli.py`: `a_stimulus_that_is_split_in_two_needs_options_for_what_the_origin_has_set`, and the two after it.
+**Test.** `tests/cli/branches/test_branch_stimuli.py`: `a_stimulus_that_is_split_in_two_needs_options_for_what_the_origin_has_set`, and the two after it.

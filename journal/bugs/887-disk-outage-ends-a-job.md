@@ -8,4 +8,4 @@
 
 **Fix.** The ranks state the fact `saved` at their first new save. The log shows a step that cannot be read as `?`.
 
-**Test.** `a_job_that_has_saved_is_requeued_although_its_folder_is_out_of_reach` in `tests/cli/test_job_script.py`.
+**Test.** `a_job_that_has_saved_is_requeued_although_its_folder_is_out_of_reach` in `tests/cli/jobs/test_job_script.py`.

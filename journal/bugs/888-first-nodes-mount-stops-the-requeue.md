@@ -8,4 +8,4 @@
 
 **Fix.** The fact `saved` of bug 887 ends this one too. The tester's case passes on a real Slurm. The same node also failed a finished job, which is [bug 935](935-finished-job-fails.md).
 
-**Test.** `a_warned_job_is_requeued_although_the_script_cannot_read_the_folder` in `tests/cli/test_job_faults.py`.
+**Test.** `a_warned_job_is_requeued_although_the_script_cannot_read_the_folder` in `tests/cli/jobs/test_job_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If no folder has a mark, the disks are counted against the last meeting that [the fix of 822](822-two-replaced-machines-go-on-unasked.md) notes. Folders of 0.8.0 have no such note until they are resumed once.
 
-**Test.** `a_disk_that_has_lost_its_mark_still_asks_for_a_new_secret` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_disk_that_has_lost_its_mark_still_asks_for_a_new_secret` in `tests/cli/witness/test_replaced_machines.py`.

@@ -8,5 +8,5 @@
 
 **Fix.** That of [bug 890](890-one-nodes-refusal-ends-the-job.md). See [the design](../facts-of-an-attempt.md#the-order-of-the-lines).
 
-**Test.** `a_node_that_fails_faster_than_its_words_travel_is_left_out` in `tests/cli/test_job_faults.py` forces the order with real ranks.
+**Test.** `a_node_that_fails_faster_than_its_words_travel_is_left_out` in `tests/cli/jobs/test_job_faults.py` forces the order with real ranks.
 `it_does_not_matter_when_srun_tells_of_an_exit` in `test_job_script.py` puts the exit at every place, for nine ways to end.

@@ -8,4 +8,4 @@
 
 **Fix.** It names the steps up to the given one, and the message about a wait rounds up for itself.
 
-**Test.** `tests/cli/test_endings.py`: `the_last_lines_name_only_steps_that_are_saved`.
+**Test.** `tests/cli/saving/test_endings.py`: `the_last_lines_name_only_steps_that_are_saved`.

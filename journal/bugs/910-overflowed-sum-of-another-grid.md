@@ -10,4 +10,4 @@ So did accepted runs of 0.2.1 to 0.4.0 with such a sum. Its last digits may have
 **Fix.** A branch that drops a script's idle gain stores that limit as `sum_limit`. The grids of releases up to 0.4.0 had today's first plane, so those runs need no stored one.
 A branch with `sum_keys` that 0.8.0 began has no limit to go by. It and its branches stay unchecked, and nothing shows whether they took such a sum.
 
-**Test.** `test_a_rounded_sum_from_another_grid_stops_a_run_too` in `tests/cli/test_input_limits.py`.
+**Test.** `test_a_rounded_sum_from_another_grid_stops_a_run_too` in `tests/cli/models/test_input_limits.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That one gets the reasons of all the run's folders. A machine that is absent, or refuses and is then left out, still has no say.
 
-**Test.** `test_all_machines_keep_a_reason_that_only_one_has_found` in `tests/cli/test_upgraded_clusters.py`.
+**Test.** `test_all_machines_keep_a_reason_that_only_one_has_found` in `tests/cli/releases/test_upgraded_clusters.py`.

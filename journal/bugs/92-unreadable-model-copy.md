@@ -9,4 +9,4 @@
 **Fix.** So does a `BrokenFile`, and the machine fetches the model. A lack of descriptors, memory or permission stays an
 error.
 
-**Test.** `tests/cli/test_identity.py`: `test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again`.
+**Test.** `tests/cli/folders/test_identity.py`: `test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again`.

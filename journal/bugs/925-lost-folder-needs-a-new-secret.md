@@ -22,4 +22,4 @@ Then the first rack loses its disks and reboots, and the old second rack comes b
 
 **Fixed** in 0.9.0, by [deleting the guesses](../witness-alone.md). No command asks for a new secret any more.
 
-**Test.** `a_lost_rack_needs_no_word` in `tests/cli/test_replaced_machines.py`.
+**Test.** `a_lost_rack_needs_no_word` in `tests/cli/witness/test_replaced_machines.py`.

@@ -9,4 +9,4 @@
 **Fix.** Chunks begin at 16 KiB, and grow only while they take under an eighth of a second. Requests are repeated ever more rarely, and a
 source is left only for another. The holder starts no ranks until all have the model (bug 104), so its `--timeout` does not run meanwhile.
 
-**Test.** `tests/cli/test_slow_starts.py`: `the_model_arrives_over_a_slow_link`.
+**Test.** `tests/cli/machines/test_slow_starts.py`: `the_model_arrives_over_a_slow_link`.

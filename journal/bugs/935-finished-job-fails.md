@@ -8,4 +8,4 @@
 
 **Fix.** The run has also finished if every rank has stated so and the starter exits with 0. In any other case the script still asks the folder.
 
-**Test.** `a_job_finishes_although_the_script_cannot_read_the_folder` in `tests/cli/test_job_faults.py`.
+**Test.** `a_job_finishes_although_the_script_cannot_read_the_folder` in `tests/cli/jobs/test_job_faults.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Late waits raise no doubt if the task's `began` also came after the timeout.
 
-**Test.** `a_task_that_begins_only_after_the_others_have_given_up_costs_its_node` in `tests/cli/test_job_script.py`.
+**Test.** `a_task_that_begins_only_after_the_others_have_given_up_costs_its_node` in `tests/cli/jobs/test_job_script.py`.

@@ -31,7 +31,7 @@ command replaces it, which voids the lock that a lost node keeps for minutes. A 
 | Show a lock on `run.json` also over `finished` | A lost node keeps its locks for minutes, so the job script would requeue a finished run. |
 | Name the ranks that hold no such lock | One that is paused inside MPI may hold it, and one on another disk never does. |
 
-The tests are those of `tests/cli/test_job_starts.py` whose names begin with `status`.
+The tests are those of `tests/cli/jobs/test_job_starts.py` whose names begin with `status`.
 
 This program shows the cause. Under `mpirun -n 2 ./a.out : -n 1 ./a.out pause`, neither Open MPI nor MPICH ended the job or named the paused rank in 15 s.
 
@@ -47,5 +47,5 @@ int main(int argc, char** argv) {
 }
 ```
 
-**Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
+**Test.** `tests/cli/jobs/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
 `a_rank_that_never_leaves_mpi_ends_the_job`.

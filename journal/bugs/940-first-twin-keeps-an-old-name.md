@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 871](871-renaming-undoes-a-set.md): the origin's document first takes the branch's names, by the populations' positions.
 
-**Test.** `test_a_first_twin_follows_its_renamed_population` in `tests/cli/test_branch_twins.py`.
+**Test.** `test_a_first_twin_follows_its_renamed_population` in `tests/cli/branches/test_branch_twins.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of bug 911. The tester's script, with three machines and a lost disk, passes with it.
 
-**Test.** `test_all_machines_keep_a_reason_that_only_one_has_found` in `tests/cli/test_upgraded_clusters.py`. In its case `b`, the first machine lacks the origin.
+**Test.** `test_all_machines_keep_a_reason_that_only_one_has_found` in `tests/cli/releases/test_upgraded_clusters.py`. In its case `b`, the first machine lacks the origin.

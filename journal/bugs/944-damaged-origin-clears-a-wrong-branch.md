@@ -10,4 +10,4 @@
 
 A refusal would have been shorter, but would have stopped right branches, which need no intact origin. An origin that cannot be judged even with its spares still counts as absent.
 
-**Test.** `test_spares_stand_in_when_a_branchs_origin_is_judged` in `tests/cli/test_earlier_mistakes.py`.
+**Test.** `test_spares_stand_in_when_a_branchs_origin_is_judged` in `tests/cli/releases/test_earlier_mistakes.py`.

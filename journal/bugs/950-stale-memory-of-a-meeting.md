@@ -9,4 +9,4 @@
 **Fix.** The note counts only with a token that is named by the run. Each meeting removes the tokens of the run's other meetings. Machines that share a host are in the same meeting, so they keep each other's.
 That costs one more note in `/dev/shm`. A machine on which a copy of the run was tried forgets the original's meeting too, so the loss of its folder may need a new secret.
 
-**Test.** `nor_does_one_that_has_gone_on_in_a_copy_under_another_path_or_index` in `tests/cli/test_replaced_machines.py`.
+**Test.** `nor_does_one_that_has_gone_on_in_a_copy_under_another_path_or_index` in `tests/cli/witness/test_replaced_machines.py`.

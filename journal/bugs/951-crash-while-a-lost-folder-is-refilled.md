@@ -11,4 +11,4 @@ Each machine now notes a meeting after all folders have. If the crash comes betw
 
 **What failed.** The first version counted every folder that had noted the later meeting. A backup from the time of the crash, copied back into its folder, would then have reopened [566](566-snapshot-with-memory.md). So a folder counts only if it stays, or its machine has joined nothing since.
 
-**Tests.** `a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret` and the one after it, in `tests/cli/test_replaced_machines.py`. `TheMachinesOfAMeetingThatBrokeOffNeedNoNewSecretWhicheverTheyRemember` has the crashes between two notes.
+**Tests.** `a_crash_while_a_lost_folder_is_refilled_needs_no_new_secret` and the one after it, in `tests/cli/witness/test_replaced_machines.py`. `TheMachinesOfAMeetingThatBrokeOffNeedNoNewSecretWhicheverTheyRemember` has the crashes between two notes.

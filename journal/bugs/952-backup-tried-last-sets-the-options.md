@@ -20,5 +20,5 @@ Letting the majority's options win was rejected: two old disks would then undo t
 **What remains.** A tried folder that is moved, that was last used by 0.7.1, or whose trial saved further than the run, still costs a new secret. If the trial's own disk is moved in and has come further, its options count, since nothing tells it from the run beside two old disks.
 If the restored machine comes while the others wait, its later epoch dismisses them, and they must be resumed.
 
-**Tests.** `one_disk_from_a_backup_that_was_tried_last_sets_no_options` and the two after it, in `tests/cli/test_replaced_machines.py`. As an expected failure, the first could never have passed: it looked for `never` in all options, and that is the default of `--evict-after`.
+**Tests.** `one_disk_from_a_backup_that_was_tried_last_sets_no_options` and the two after it, in `tests/cli/witness/test_replaced_machines.py`. As an expected failure, the first could never have passed: it looked for `never` in all options, and that is the default of `--evict-after`.
 `one_disk_from_a_tried_backup_shortens_no_run` no longer expects a refusal.

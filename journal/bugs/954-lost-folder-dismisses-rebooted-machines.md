@@ -9,4 +9,4 @@
 **Fix.** That one count no longer outdates terms that are younger than the memory, if their sender has not yet started its ranks. A later epoch still does. Nothing more is stored or sent.
 Counting the end from the folder's mark was rejected: after a crash in the last moment, one folder may have ended while the other machines are still recovering.
 
-**Test.** `one_that_has_lost_its_folder_after_a_stop_dismisses_no_rebooted_machines` in `tests/cli/test_replaced_machines.py`.
+**Test.** `one_that_has_lost_its_folder_after_a_stop_dismisses_no_rebooted_machines` in `tests/cli/witness/test_replaced_machines.py`.

@@ -9,4 +9,4 @@
 **Fix.** The launcher gives up once all its ranks have been stopped and without a sign for 10 s. It asks for both, since a rank may also be
 silent in a write to a slow disk (bug 8). While ranks are held up, the launchers pass a stop on among themselves, through their leader.
 
-**Test.** `tests/cli/test_endings.py`: `a_launcher_whose_ranks_are_all_paused_sees_to_the_stop`.
+**Test.** `tests/cli/saving/test_endings.py`: `a_launcher_whose_ranks_are_all_paused_sees_to_the_stop`.

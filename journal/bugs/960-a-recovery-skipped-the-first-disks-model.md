@@ -13,4 +13,4 @@ Each takes its place only after it has been synced and checked. That costs a scr
 
 If all of `model/` is lost on that machine, the run ends with a fault, and the script begins a new one, as before. Letting a restarted rank 0 go on without that folder was tried and undone: it then found the log's end missing, and that ended the script.
 
-**Test.** `test_a_recovery_mends_each_disks_model` in `tests/cli/test_damaged_edges.py`, and `test_a_recovery_mends_the_model_of_the_scripts_own_machine` in `tests/python/test_nest_log.py`.
+**Test.** `test_a_recovery_mends_each_disks_model` in `tests/cli/disks/test_damaged_edges.py`, and `test_a_recovery_mends_the_model_of_the_scripts_own_machine` in `tests/python/test_nest_log.py`.

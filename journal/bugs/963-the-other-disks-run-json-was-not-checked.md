@@ -8,4 +8,4 @@
 
 **Fix.** On several disks, one rank of each machine reads `run.json` in each epoch and at the end, and writes it anew if it is missing or damaged. The spare comes back with the next start.
 
-**Test.** `test_a_recovery_puts_back_each_disks_manifest` and `test_a_finished_run_has_its_manifest_on_every_disk` in `tests/cli/test_damaged_edges.py`.
+**Test.** `test_a_recovery_puts_back_each_disks_manifest` and `test_a_finished_run_has_its_manifest_on_every_disk` in `tests/cli/disks/test_damaged_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The value is checked as a truth value, so the message names the option, with status 2.
 
-**Test.** `mistakes_in_the_options` in `tests/cli/test_bad_input.py`.
+**Test.** `mistakes_in_the_options` in `tests/cli/input/test_bad_input.py`.

@@ -16,13 +16,13 @@ if(NOT SPIKEMUX_SANITIZE)
   list(APPEND environment SPIKEMUX_MOCKS=${CMAKE_CURRENT_BINARY_DIR}/mocks)
 endif()
 
-file(GLOB files CONFIGURE_DEPENDS test_*.py)
+file(GLOB_RECURSE files CONFIGURE_DEPENDS test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 
 # A file that is not named runs in every stage, and a name without a file does no harm.
 macro(leave_out)
   foreach(subject ${ARGN})
-    list(REMOVE_ITEM files ${CMAKE_CURRENT_SOURCE_DIR}/test_${subject}.py)
+    list(FILTER files EXCLUDE REGEX "/test_${subject}\\.py$")
   endforeach()
 endmacro()
 

@@ -1,9 +1,13 @@
 import os
+import sys
 import zlib
+from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("lab", "cluster")
+SUPPORT = Path(__file__).with_name("support")
+sys.path.insert(0, str(SUPPORT))
+pytest.register_assert_rewrite(*(file.stem for file in SUPPORT.glob("*.py")))
 
 from lab import Lab  # noqa: E402
 

@@ -1,0 +1,129 @@
+"""A run keeps its NESTML models, and needs their files no more."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+DATA = Path(__file__).parents[2] / "data" / "nestml"
+MODEL = """
+simulation = { duration_ms = 100, seed = 2 }
+[[population]]
+name = "n"
+size = 90
+model = "equations/plateau.nestml"
+params = { I_bias = "uniform(200, 400)", noise = 100 }
+[[projection]]
+source = "n"
+target = "n"
+rule = "fixed_indegree"
+indegree = 10
+weight = 2
+receptor_type = 2
+"""
+
+
+def test_a_run_resumes_and_branches_by_the_content_of_its_equations(lab):
+    file = lab.path / "equations" / "plateau.nestml"
+    file.parent.mkdir()
+    text = b"# Latin-1: \xe9\n" + (DATA / file.name).read_bytes()
+    file.write_bytes(text)
+    (lab.path / "model.toml").write_text(MODEL)
+    lab.call("reference", "model.toml", "--out", "whole")
+    lab.call("run", "model.toml", "--out", "run", "--duration", 40, "--processes", 2)
+
+    branch = ("branch", "run", "--duration", 100, "--model", "model.toml", "--out")
+    file.write_bytes(text.replace(b"-50 mV", b"-51 mV"))
+    assert "NESTML text" in lab.call(*branch, "refused", expect=2).stderr
+    file.write_bytes(text + b"# Only a comment.\n")
+    lab.call(*branch, "same")
+    assert lab.report("same")["model_digest"] == lab.report("whole")["model_digest"]
+
+    shutil.rmtree(file.parent)
+    assert "cannot read equations/plateau.nestml" in lab.call("plan", "model.toml", expect=2).stderr
+    changed = lab.call(
+        "branch", "run", "--out", "other", "--duration", 100, "--set", "population.n.params.kick=0"
+    )
+    assert "kick: 20 -> 0" in changed.stdout + changed.stderr
+    lab.call("resume", "run", "--duration", 100, "--processes", 1, "--threads", 3)
+    lab.call("compare", "run", "whole")
+    lab.call("verify", "run")
+
+
+def test_a_rules_weights_are_replayed_from_slices_and_a_branch_keeps_its_traces(lab):
+    rule = f"""weight = 2
+synapse_type = "own"
+receptor_type = 2
+[[synapse_type]]
+name = "own"
+model = "{DATA / "tagged.nestml"}"
+schedule = [{{ start = 30, params = {{ top = 50 }} }}]
+"""
+    network = MODEL.replace("equations/", f"{DATA}/").partition("weight = 2")[0]
+    (lab.path / "model.toml").write_text(network + rule)
+    lab.call("run", "model.toml", "--out", "whole")
+    saving = ("--checkpoint-every", 7, "--weights-every", "4checkpoints")
+    lab.call("run", "model.toml", "--out", "run", "--duration", 60, "--processes", 2, *saving)
+    assert (lab.path / "run" / "checkpoints" / "slices").is_dir()
+
+    branch = ("branch", "run", "--duration", 100, "--set")
+    refused = lab.call(*branch, "synapse_type.own.params.tau_y=9", "--out", "refused", expect=2)
+    assert "keeps the parameters that shape its traces" in refused.stderr
+    lab.call(*branch, "synapse_type.own.params.rate=0.01", "--out", "slower")
+    lab.call("resume", "run", "--duration", 100, "--processes", 3)
+    lab.check(model="model.toml")
+    run, whole, slower = (
+        lab.call("weights", each, "--synapse-type", "own").stdout for each in ("run", "whole", "slower")
+    )
+    assert run == whole != slower
+
+
+@pytest.mark.parametrize(("sign", "bound"), [("", "max"), ("-", "min")])
+def test_a_normalization_takes_no_lower_bound_for_an_upper_one(lab, sign, bound):
+    text = (DATA / "tagged.nestml").read_text().replace("min(top, w + rate * tag)", f"w + {sign}rate * tag")
+    (lab.path / "rule.nestml").write_text(text.replace("max(0.0,", f"{bound}({sign}1,"))
+    (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 50 }}
+population = [{{ name = "n", size = 5, model = "iaf_psc_exp", params = {{ I_e = "uniform(500, 900)" }} }}]
+projection = [{{ source = "n", target = "n", rule = "all_to_all", weight = {sign}9, synapse_type = "own" }}]
+[[synapse_type]]
+name = "own"
+model = "rule.nestml"
+normalization = {{ interval = 50, mean = {sign}20 }}
+""")
+    lab.call("run", "model.toml", "--out", "run")
+    lab.check(model="model.toml")
+    weights = ("weights", "run", "--synapse-type", "own")
+    values = [float(row.split(",")[2]) for row in lab.call(*weights).stdout.splitlines()[1:]]
+    assert sum(values) / 25 == pytest.approx(float(f"{sign}20"))
+    assert lab.call(*weights, "--histogram", 3).stdout.endswith(f",inf,0,0\nat_bound,{sign}1,{sign}1,0,0\n")
+
+
+@pytest.mark.parametrize("target", ["iaf_psc_exp", "parrot_neuron"])
+def test_a_weight_that_crosses_zero_within_the_last_delay_stops_the_run(lab, target):
+    text = (DATA / "tagged.nestml").read_text().replace("max(0.0, w - rate)", "w - 9")
+    (lab.path / "rule.nestml").write_text(text)
+    (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 7 }}
+population = [
+  {{ name = "pre", size = 1, model = "iaf_psc_exp", params = {{ I_e = 1000 }} }},  # It fires at 4.8 ms.
+  {{ name = "post", size = 1, model = "{target}" }},
+]
+synapse_type = [{{ name = "own", model = "rule.nestml" }}]
+[[projection]]
+source = "pre"
+target = "post"
+rule = "all_to_all"
+weight = 5
+delay = 5
+synapse_type = "own"
+""")
+    lab.call("run", "model.toml", "--out", "short", "--duration", 4)
+    for command in (
+        ("reference", "model.toml", "--out", "reference"),
+        ("run", "model.toml", "--out", "unsaved", "--checkpoint-every", "never"),
+        ("run", "model.toml", "--out", "shared", "--processes", 2),
+        ("resume", "short", "--duration", 7),
+    ):
+        assert "type 'own': a rule in NESTML stops a run" in lab.call(*command, expect=2).stderr
+    assert ",5," in lab.call("weights", "short", "--synapse-type", "own").stdout
