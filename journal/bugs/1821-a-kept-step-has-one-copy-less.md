@@ -6,6 +6,6 @@
 
 **Cause.** A run may live with one broken folder, so the listing passes if the other has parts. See bug 1800.
 
-**Still open.**
+**Fix.** A folder counts as broken only after three listings have failed. Its files are then lost to every reader, like any damaged copy. Making every failure an error would stop a run for good that lives with a broken folder.
 
-**Test.** None.
+**Test.** `test_a_failed_listing_costs_a_kept_step_no_copy`.

@@ -4,8 +4,8 @@
 
 **How it shows.** On 32 cores, `stats` fails under a `ulimit -v` of about 2 GB, as it does in 0.8.2.
 
-**Cause.** Not traced. The readers failed likewise because each of their threads reserves address space (bug 1743), and `stats` starts threads of its own.
+**Cause.** `stats` started a thread for each core, and each reserves about 70 MB, as in bug 1743. So did `weights`, `connections` and `verify`.
 
-**Still open.**
+**Fix.** All take their number of threads from `affordable_threads`.
 
-**Test.** None.
+**Test.** `test_statistics_need_no_address_space_for_each_core`.

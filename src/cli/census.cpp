@@ -5,11 +5,11 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/affordable_threads.hpp"
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/wiring/wiring.hpp"
-#include "spikemux/core_set.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux::cli {
@@ -45,7 +45,7 @@ Census count_onto(std::atomic<std::uint64_t>& next, std::uint64_t neurons, const
 
 nlohmann::ordered_json counted(const sim::Model& model) {
   const sim::Wiring wiring(model, [](SourceId /*target*/) { return true; });
-  const auto workers = make_thread_pool(static_cast<Worker>(CoreSet::for_new_threads().cores().size()));
+  const auto workers = make_thread_pool(affordable_threads());
   std::vector<Census> parts(workers->size());
   std::atomic<std::uint64_t> next = 0;
   workers->run([&](Worker worker) { parts[worker] = count_onto(next, model.neurons(), wiring); });

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <tuple>
 
+#include "base/affordable_threads.hpp"
 #include "base/reading.hpp"
 #include "cli/commands.hpp"
 #include "launch/status/outcome.hpp"
@@ -10,7 +11,6 @@
 #include "simulator/output/neuron_ids.hpp"
 #include "simulator/output/selection.hpp"
 #include "simulator/wiring/wiring.hpp"
-#include "spikemux/core_set.hpp"
 #include "spikemux/errors.hpp"
 #include "spikemux/workers.hpp"
 
@@ -60,7 +60,7 @@ std::vector<std::vector<Row>> draw_parts(const sim::Model& model, const std::str
   }
   const sim::Wiring wiring(model, is_target);
   std::vector<std::vector<Row>> parts(targets.size() / targets_at_once + 1);
-  const std::size_t workers = std::min(CoreSet::for_new_threads().cores().size(), parts.size());
+  const std::size_t workers = std::min<std::size_t>(affordable_threads(), parts.size());
   std::atomic<std::size_t> next = 0;
   make_thread_pool(static_cast<Worker>(workers))->run([&](Worker /*worker*/) {
     for (std::size_t part = 0; (part = next++) < parts.size();) {

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "base/affordable_threads.hpp"
 #include "cli/commands.hpp"
 #include "cli/printing.hpp"
 #include "cli/run_reader.hpp"
@@ -10,7 +11,6 @@
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/output/selection.hpp"
-#include "spikemux/core_set.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -56,8 +56,8 @@ int verify(const Arguments& arguments) {
   const launch::ReadModel stored = launch::read_model_copy(folder, manifest);
   const std::vector<SourceId> sample = pick_sample(stored.model, arguments);
 
-  const auto workers = make_thread_pool(
-      static_cast<Worker>(std::min(CoreSet::for_new_threads().cores().size(), sample.size())));
+  const auto workers =
+      make_thread_pool(static_cast<Worker>(std::min<std::size_t>(affordable_threads(), sample.size())));
   const sim::Verdict verdict = sim::verify_spikes(
       stored.model, sample, last_step, [&] { return record.next(); }, *workers);
   require_same_run(folder, manifest);

@@ -282,7 +282,7 @@ StoredCheckpoint open_last_saved(Disk& disk, const Path& folder, bool verifies) 
     run.disk->require_no_failure();
     throw InputError(
         fmt::format("parts of the checkpoint of step {} are missing or damaged in {}; if the run used "
-                    "several machines, bring their folders into this one with `spikemux gather`",
+                    "several machines, stop it and bring their folders into this one with `spikemux gather`",
                     saved, folder.string()));
   }
 }

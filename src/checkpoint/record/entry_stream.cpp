@@ -1,13 +1,11 @@
 #include "checkpoint/record/entry_stream.hpp"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <utility>
 
-#include "spikemux/core_set.hpp"
+#include "base/affordable_threads.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -19,17 +17,6 @@ constexpr std::uint64_t kept_bytes_a_thread = 512 << 10;
 constexpr std::uint64_t most_kept_bytes = 16 << 20;
 constexpr std::size_t most_portions = 4096;
 constexpr std::size_t most_open_files = 16;
-
-/// A thread's stack and heap reserve about 70 MB, and a command may have four readers.
-constexpr std::uint64_t address_space_a_thread = 1 << 30;
-
-/// Login nodes often have many cores and a small `ulimit -v`.
-Worker affordable_threads() {
-  std::uint64_t count = CoreSet::for_new_threads().cores().size();
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0)
-    count = std::min<std::uint64_t>(count, limit.rlim_cur / address_space_a_thread);
-  return static_cast<Worker>(std::max<std::uint64_t>(count, 1));
-}
 
 }  // namespace
 

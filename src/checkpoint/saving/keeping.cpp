@@ -18,6 +18,8 @@ Path kept_folder(const Path& run_folder, Step step) {
 namespace checkpoint {
 namespace {
 
+constexpr int listings_of_a_broken_folder = 3;
+
 /// A damaged file is left out, since a recovery may be about to mend it.
 void link_or_copy(Disk& disk, const Path& from, const Path& to, const std::string& tag) try {
   if (disk.link(from, to) || disk.open(to) != nullptr) return;
@@ -30,15 +32,24 @@ void link_or_copy(Disk& disk, const Path& from, const Path& to, const std::strin
   if (!has_vanished(disk, from) && damage.file != from) throw;
 }
 
-/// By the folders that hold them, relative to the run's. One that cannot be listed is an error unless the
-/// other has parts, since the run may be living with a broken one.
+/// Nothing looks at a kept step again, so an error that passes must not cost it a copy.
+std::vector<std::string> list_despite_passing_errors(Disk& disk, NotingDisk& noting, const Path& folder) {
+  for (int attempt = 1; attempt < listings_of_a_broken_folder; ++attempt) try {
+      return disk.list(folder);
+    } catch (const BrokenFile&) {
+    }
+  return list_unless_broken(noting, folder);
+}
+
+/// By the folders that hold them, relative to the run's. A broken one is an error unless the other has parts,
+/// since the run may be living with it.
 std::map<Path, std::vector<PartName>> parts_of(Disk& disk, const Path& run_folder, const NeededState& state) {
   NotingDisk noting(disk);
   std::map<Path, std::vector<PartName>> found;
   for (const Path& states : states_and_copies_in({}, state.kind)) {
     const Path place = states / state.id.name();
-    if (auto parts = parse_all<PartName>(list_unless_broken(noting, run_folder / place)); !parts.empty())
-      found[place] = std::move(parts);
+    auto parts = parse_all<PartName>(list_despite_passing_errors(disk, noting, run_folder / place));
+    if (!parts.empty()) found[place] = std::move(parts);
   }
   if (found.empty()) noting.require_no_failure();
   return found;

@@ -1,6 +1,7 @@
 """Branches from checkpoints that a run has kept, and from a run that is going on."""
 
 import os
+import re
 import shutil
 import signal
 
@@ -138,6 +139,31 @@ def test_a_failed_listing_costs_no_kept_step(lab):
     assert (lab.path / "fault/failed").exists()
     assert lab.status()["kept_steps"] == [300, 600, 900]
     check_branch(lab, "run", 300)
+
+
+@pytest.mark.parametrize("spell", [1, 2])
+def test_a_failed_listing_costs_a_kept_step_no_copy(lab, spell):
+    words = (
+        "--duration",
+        90,
+        "--keep-every",
+        90,
+        "--checkpoint-every",
+        15,
+        "--weights-every",
+        "4checkpoints",
+    )
+    site = "list run/checkpoints/slices/step0000000900-*"
+    fault = arm(lab.path / "fault", lab.path, site, spell=spell, spell_of=site)
+    lab.call("run", MODEL, "--out", "run", *words, env=os.environ | fault)
+    lab.call("run", MODEL, "--out", "calm", *words)
+    assert (lab.path / "fault/failed").exists()
+
+    def kept(run):
+        folder = lab.path / run / "checkpoints/kept"
+        return sorted(re.sub(r"-epoch\d+", "", str(each.relative_to(folder))) for each in folder.rglob("*"))
+
+    assert kept("run") == kept("calm")
 
 
 @needs_gates

@@ -92,6 +92,13 @@ def test_spares_that_were_not_needed_end_with_the_run(lab, shared_folder):
     lab.check()
 
 
+def test_gathering_a_spares_folder_is_no_error(lab):
+    folders = Cluster(lab, 3).run_until(60, "--spares", 1, *EVICT).folders
+    assert f"{folders[2]} has not taken part" in lab.call("gather", *folders).stderr
+    lab.call("resume", folders[0], "--duration", 90, "--hosts", "localhost")
+    lab.check()
+
+
 def test_no_disk_with_the_saved_state_is_left_out_of_a_start(lab):
     cluster = Cluster(lab, 4)
     runs = begin(cluster, 2)

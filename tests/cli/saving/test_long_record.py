@@ -61,3 +61,13 @@ def test_readers_do_without_threads_that_they_cannot_have(lab, limit):
     limited = {"preexec_fn": lambda: resource.setrlimit(kind, (size, size))}
     assert lab.call("spikes", "run", "--neurons", 77, **limited).stdout.count("\n") == 100
     assert "5000000 spikes" in lab.call("compare", "run", "run", **limited).stdout
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer needs the address space")
+def test_statistics_need_no_address_space_for_each_core(lab):
+    if resource.getrlimit(resource.RLIMIT_AS)[1] != resource.RLIM_INFINITY:
+        pytest.skip("the limit is already set")
+    (lab.path / "busy.toml").write_text(MODEL)
+    lab.call("run", "busy.toml", "--out", "run", "--duration", 1000, "--threads", 1)
+    limited = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_AS, (1 << 30, 1 << 30))}
+    assert lab.call("stats", "run", **limited).stdout == lab.call("stats", "run").stdout

@@ -143,16 +143,18 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
   if (was_ahead && steps_in(folder) == steps_in(other.path)) take_report(folder, other.path, disk);
 }
 
-OtherFolder checked_other(const Path& folder, std::uint64_t run, const Path& other) {
+/// Nothing for a machine that never took part, such as a spare that was not needed.
+std::optional<OtherFolder> checked_other(const Path& folder, std::uint64_t run, const Path& other) {
   const auto refuse = [&](const char* why) { throw InputError(fmt::format("{} {}", other.string(), why)); };
   if (!is_a_folder(other)) refuse("is no folder");
   if (Inode(other).is(Inode(folder))) refuse("cannot be gathered into itself");
   std::optional<Manifest> manifest = any_manifest_in(other);
+  if (manifest && manifest->run == 0 && !has_stored_files(other)) return {};
   if (manifest && manifest->run != run) refuse("holds another run");
   if (!manifest && !has_stored_files(other)) refuse("holds no run");
   if (!manifest && !model_of_files(*make_system_disk(), folder))
     refuse("has no intact run.json, so only a folder with saved steps can tell whether it is of this run");
-  return {other, std::move(manifest)};
+  return OtherFolder{other, std::move(manifest)};
 }
 
 void add_folders_with_steps(const Path& parent, const Path& origin, int levels, std::vector<Path>& found) {
@@ -179,7 +181,12 @@ void gather_folders(const Path& folder, std::span<const Path> others, bool accep
                                  folder.string(), how_to_mend(folder)));
   }
   std::vector<OtherFolder> checked;
-  for (const Path& other : others) checked.push_back(checked_other(folder, run, other));
+  for (const Path& other : others) {
+    if (std::optional<OtherFolder> each = checked_other(folder, run, other))
+      checked.push_back(std::move(*each));
+    else
+      say(other.string() + " has not taken part in any run, so it has nothing to gather");
+  }
   refuse_links(folder);  // before the lock's file is made
   bool is_in_use = true;
   FolderLock::if_unused(folder, {}, [&] {

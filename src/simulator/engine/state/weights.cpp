@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/affordable_threads.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/model/branches/lineage.hpp"
@@ -10,7 +11,6 @@
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
-#include "spikemux/core_set.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 
 namespace spikemux::sim {
@@ -358,7 +358,7 @@ void WeightReader::visit(const WeightVisitor& visit) {
     }
   };
   impl_->read(
-      std::min<Worker>(CoreSet::for_new_threads().cores().size(), most_listing_workers),
+      std::min<Worker>(affordable_threads(), most_listing_workers),
       [](Worker /*worker*/, const Impl::Portion& /*portion*/) {}, list);
 }
 

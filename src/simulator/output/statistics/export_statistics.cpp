@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
+#include "base/affordable_threads.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/output/csv_text.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/statistics/window_meter.hpp"
-#include "spikemux/core_set.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -24,8 +24,8 @@ Worker workers_for(const Selection& selection, Step window_steps) {
   double neuron_steps = 0;
   for (const Population& population : selection.populations())
     neuron_steps += static_cast<double>(population.recorded) * window_steps;
-  return static_cast<Worker>(std::clamp(neuron_steps / neuron_steps_for_a_worker, 1.0,
-                                        static_cast<double>(CoreSet::for_new_threads().cores().size())));
+  return static_cast<Worker>(
+      std::clamp(neuron_steps / neuron_steps_for_a_worker, 1.0, static_cast<double>(affordable_threads())));
 }
 
 void write_rows(const Selection& selection, Interval steps, std::span<const PopulationStatistics> results,

@@ -3,10 +3,10 @@
 #include <charconv>
 #include <numeric>
 
+#include "base/affordable_threads.hpp"
 #include "simulator/model/values/names.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/weights/summaries.hpp"
-#include "spikemux/core_set.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -110,7 +110,7 @@ void export_weight_histogram(const SynapseTypeSpec& type, const WeightSummary& r
   const std::uint32_t size = request.bins.value_or(0);
   if (size < 1 || size > most_bins)
     throw InputError(fmt::format("--histogram takes 1 to {} bins, not {}", most_bins, size));
-  const auto workers = static_cast<Worker>(CoreSet::for_new_threads().cores().size());
+  const auto workers = affordable_threads();
   const std::vector<double> bounds = bounds_of_rule(type);
   OutputStream out(output);
   const Bins bins(request.range        ? range_in(*request.range)

@@ -2,13 +2,13 @@
 
 #include <utility>
 
+#include "base/affordable_threads.hpp"
 #include "simulator/model/values/names.hpp"
 #include "simulator/output/csv_text.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/id_ranges.hpp"
 #include "simulator/output/weights/moments.hpp"
 #include "simulator/output/weights/summaries.hpp"
-#include "spikemux/core_set.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -102,7 +102,7 @@ void export_weight_means(const Model& model, std::span<const std::string> groups
                          const std::filesystem::path& output) {
   const Groups all(model, groups);
   OutputStream out(output);
-  std::vector<Tally> tallies(CoreSet::for_new_threads().cores().size(), Tally(all));
+  std::vector<Tally> tallies(affordable_threads(), Tally(all));
   std::map<Pair, Moments> table;
   scan(
       static_cast<Worker>(tallies.size()),
