@@ -42,7 +42,7 @@ Stop each run, install 0.9.0 on all its machines, and resume it there. Release 0
 
 | What has changed | What to do |
 | --- | --- |
-| A run that `status` names as doubtful does not go on unasked. | Run it again, or give [`--accept-earlier-results`](../docs/earlier-releases.md#safe-and-doubtful-runs). |
+| A run that `status` names as doubtful does not go on unasked. | Run it again, or give [`--accept-earlier-results`](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs). |
 | `branch --model FILE` takes FILE as the whole model, and no longer merges the origin's `--set` into it. The seed and edge files still pass on. | Edit a copy of `ORIGIN/model/model.toml`, or add the `--set` options that `branch` prints. |
 | Given a copy of another run's model, `branch` asks about every difference, and refuses added sections. | Edit a copy of the origin's own model. |
 | `branch` no longer refuses an origin that is running, but starts from its last saved step. | To branch from its end, wait until `status` says `finished`. |
@@ -64,10 +64,10 @@ Stop each run, install 0.9.0 on all its machines, and resume it there. Release 0
 
 | What has changed | What to do |
 | --- | --- |
-| A run on several disks keeps [a witness](../docs/cluster.md#the-witness), in a folder that all machines share. Without one, it refuses `--evict-after`. | Give the first `resume` all of the run's disks. Keep the folder `spikemux-witness-…` for as long as you may resume the run. If your machines share no folder, give `--witness` an etcd cluster, or `--evict-after never`. |
+| A run on several disks keeps [a witness](../docs/operators/machines.md#the-witness), in a folder that all machines share. Without one, it refuses `--evict-after`. | Give the first `resume` all of the run's disks. Keep the folder `spikemux-witness-…` for as long as you may resume the run. If your machines share no folder, give `--witness` an etcd cluster, or `--evict-after never`. |
 | A start is refused if the witness knows a later step than its disks have. Without a witness, it is refused if any disk is missing or old. | Bring the disk back. If it is lost for good, give `--accept-lost-steps` or `--accept-missing-disks`, as the refusal says. |
 | A backup that you resume is refused while its run is live, and otherwise takes the run's witness over. | Try a backup by branching from it, with `--accept-lost-steps`. A branch needs that flag if the origin's witness knows a later step. |
-| No command reads other machines' folders inside a run's folder any more. | Give [`spikemux gather RUN OTHER...`](../docs/cluster.md#moving-to-other-machines) once, before `resume`, `branch` or `weights`. |
+| No command reads other machines' folders inside a run's folder any more. | Give [`spikemux gather RUN OTHER...`](../docs/operators/machines.md#moving-to-other-machines) once, before `resume`, `branch` or `weights`. |
 | With `--evict-after`, half of the machines are enough to go on, and a shared run folder gets a witness too. | Keep its folder `spikemux-witness-…`. |
 | Replacing machines takes no new secret, and nothing is kept in `/dev/shm`. | You may remove `/dev/shm/spikemux-vote-*`. In an application, remove any use of `demands_new_secret`, `trace_of_secret()`, `Disk::identity()` and `progress_in_last_epoch()`. |
 | `--resume` begins no new run if a subfolder has saved steps, or if the witness knows a run of this model under this path. | Move earlier runs out of the folder, or leave out `--resume`. |
@@ -90,8 +90,8 @@ Stop each run, install 0.9.0 on all its machines, and resume it there. Release 0
   `--keep-every` [keeps checkpoints](../docs/branching.md#branching-from-an-earlier-step-or-from-a-live-run) for branches, and `branch` takes a live origin. [A tutorial](../docs/learning.md) trains a cortex.
 - **Reading what was learned.** [`weights`](../docs/outputs.md#weights) selects by projection, population or neuron, and gives histograms and means. `stats` and `plot` take `--neurons`.
 - **The witness.** `--witness` takes a shared folder or an etcd cluster. It guards runs of `--hosts`, MPI jobs, scripts and the library's applications alike.
-- **Long records.** A recovery no longer reads the record, and a lost disk takes [only a part of it](../docs/checkpoints.md#where-the-data-is). Readers use all cores.
-- **Spares.** An evicted machine that you resume is taken back, and with [`--spares`](../docs/cluster.md#going-on-without-a-machine) a waiting machine takes its place by itself.
+- **Long records.** A recovery no longer reads the record, and a lost disk takes [only a part of it](../docs/operators/disks.md#where-the-data-is). Readers use all cores.
+- **Spares.** An evicted machine that you resume is taken back, and with [`--spares`](../docs/operators/machines.md#going-on-without-a-machine) a waiting machine takes its place by itself.
 - **Disk space.** `plan` prints the room that a run needs, and `--disk-budget` keeps the run within it. `plan` also counts the memory of parameters that depend on position.
 - **Cheaper saving.** A save makes a tenth of the calls on a shared folder, and processes enter it side by side. Slow copies of slices are sent between checkpoints. [`--recover-within`](../docs/checkpoints.md#learned-weights) trades a longer recovery for less writing, which `plan` and the report give for an hour.
 - **Busy cores.** A run [leaves cores](../docs/running.md#processes-threads-and-workers) that other programs keep busy. `rehearse` is closer to the real time for networks of areas.

@@ -1,7 +1,7 @@
 # The changelog up to 0.8.2
 
 This is each release's full text, as it was published. A later release may have outdated a step: [the changelog](../CHANGELOG.md) says which, and
-[the manual](../docs/wrong-results.md) lists the wrong results by feature. Numbers in brackets name [the bugs' files](bugs/README.md).
+[the manual](../docs/upgrading/wrong-results.md) lists the wrong results by feature. Numbers in brackets name [the bugs' files](bugs/README.md).
 
 ## 0.8.2
 
@@ -31,7 +31,7 @@ Upgrade all machines at once, and resume each run on several machines once. If y
 
 | What has changed | What to do |
 | --- | --- |
-| A branch that `status` names as doubtful does not go on unasked. | Make it again, or give [`--accept-earlier-results`](../docs/earlier-releases.md#safe-and-doubtful-runs). |
+| A branch that `status` names as doubtful does not go on unasked. | Make it again, or give [`--accept-earlier-results`](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs). |
 | If a branch's file leaves in doubt which stimulus or recorder is the one that the origin's `--set` changed, as when you replace or split it or give it another model, `branch` asks for the value. | Add the `--set` that it names. |
 | `branch` refuses the lists of machines that `resume` refuses. | If the origin's majority is lost for good, add `--accept-lost-steps`. |
 | Until it reboots, a machine refuses a secret that its run has barred, also in a backup that you restore or try there. | Resume with the newer secret, or another new one. |
@@ -74,7 +74,7 @@ Upgrade all machines at once, and resume each run on several machines once. Leav
 
 | What has changed | What to do |
 | --- | --- |
-| A run that `status` names as doubtful does not go on unasked. | Run it anew, or give [`--accept-earlier-results`](../docs/earlier-releases.md#safe-and-doubtful-runs). |
+| A run that `status` names as doubtful does not go on unasked. | Run it anew, or give [`--accept-earlier-results`](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs). |
 | Four or more disks in two or three machines have a third copy, and so do three disks that an eviction has left. | Allow [the room](../docs/checkpoints.md#disk-space). |
 | Files of a backup that you copy into a folder make it count as a copy, in the library too. | If you do that on half of the disks or more, but not on all, give a new secret. A `Disk` that wraps another should pass `identity()` on. |
 | Every machine has a killed script's `unsent-changes-STEP`. | To go on without those changes, remove it on each. |
@@ -97,7 +97,7 @@ This version only mends bugs. All earlier folders open, and a model that none of
 
 ### Results that were wrong in 0.7.1
 
-**`spikemux status` finds these.** Such a run can still be read, but `resume` and `branch` need [`--accept-earlier-results`](../docs/earlier-releases.md#safe-and-doubtful-runs). The remedy is to run the model, or make the branch, again.
+**`spikemux status` finds these.** Such a run can still be read, but `resume` and `branch` need [`--accept-earlier-results`](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs). The remedy is to run the model, or make the branch, again.
 
 | Subject | What was wrong |
 | --- | --- |
@@ -266,7 +266,7 @@ Give all machines of a run the same release. 0.6.0 refuses the checkpoints that 
 ### Failures
 
 - **A lost machine no longer costs more as a learning run gets older.** Checkpoints store the weights on two disks, a few at a time, and aim at a recovery of two minutes. A killed rank needs the same replay. [A slow network](../docs/performance.md#time-lost-to-faults) can make it longer. The run says when saving costs over 3%.
-- **Under Slurm, the job script [goes on without a lost node](../docs/slurm.md#when-a-node-fails),** on a spare node if it has one.
+- **Under Slurm, the job script [goes on without a lost node](../docs/operators/slurm.md#when-a-node-fails),** on a spare node if it has one.
 - With `--evict-after`, a run goes on without a machine whose disk is full or failing, and without one end of a cut link. A machine whose status file stalls stays (466).
 - From six machines on, losing two neighbours or a rack costs no saved step.
 - A disk that hangs shows in `status` and in the log, and obeys `--progress-timeout` (475).
@@ -316,7 +316,7 @@ If you come from 0.5.0 or earlier, also read which results the sections below li
 - **A branch** could begin one save early, if its origin had crashed in the middle of a save on several disks, and one of them was then lost or old. `first_step` in the branch's report shows where it began (318).
 - **A simulator that embeds the library,** and that computed other samples after a crash than before it, could get the crashed call's samples in its record if both files of those steps were lost later (439).
 
-**Runs that began before 0.5.1** could go on with a flaw of their release. They are now marked as [doubtful](../docs/earlier-releases.md#safe-and-doubtful-runs), which `spikemux status DIR` tells. Run their models anew too.
+**Runs that began before 0.5.1** could go on with a flaw of their release. They are now marked as [doubtful](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs), which `spikemux status DIR` tells. Run their models anew too.
 
 - A plastic run of 0.4.0 or earlier kept that release's rounding, so its spikes could part from the reference's. Some runs that had met a flaw went on unnoticed, and so did their branches (62, 288).
 - Readers gave the record of a run that `resume` refused as wrong, without a word. `resume` and `branch` went on in silence with an edge file that an earlier release had misread.
@@ -342,14 +342,14 @@ If you come from 0.5.0 or earlier, also read which results the sections below li
 
 **Stored runs**
 
-- Stop a run, install 0.6.0 on all its machines, and `resume` it on all of them. That [converts the folder](../docs/earlier-releases.md) to stored format 5, which 0.5.1 refuses, so keep a copy if an earlier release must still read it.
+- Stop a run, install 0.6.0 on all its machines, and `resume` it on all of them. That [converts the folder](../docs/upgrading/earlier-releases.md) to stored format 5, which 0.5.1 refuses, so keep a copy if an earlier release must still read it.
   A run that 0.5.1 began from a model file goes on to the record that 0.5.1 would have given.
 - If the run has edge files, `model/` must be writable. Allow 24 bytes for each of their rows, and twice that on the first machine.
 - To `resume` or `branch` a doubtful run, give `--accept-earlier-results` once, on every machine. It goes on in today's arithmetic. Its readers print one more line on standard error, which is a warning in Python.
   A run is doubtful if it began before 0.5.1 and has `iaf_cond_exp`, a misread edge file or tiny weights onto `iaf_psc_delta`. If it began before 0.5.0, so is one with plastic synapses or an old default, and so are most branches.
 - `run --resume` and `branch --resume` read your model and edge files by today's rules. If they refuse them, use `resume`, which needs only the folder. The Slurm job script uses those two, so then give `resume` to `srun` yourself.
   For `branch --model` from such a run, start from a copy of its `model/converted-model.toml`, with the `.rows` files beside it.
-- Readers no longer look into the origins' folders of a branch whose line began before 0.5.0. They [refuse rates and fixed weights](../docs/earlier-releases.md#runs-of-060-and-earlier) for steps that the branch's own files do not describe.
+- Readers no longer look into the origins' folders of a branch whose line began before 0.5.0. They [refuse rates and fixed weights](../docs/upgrading/earlier-releases.md#runs-of-060-and-earlier) for steps that the branch's own files do not describe.
   Read those steps from the origins, and the rest with `--from`.
 - A branch that has lost its checkpoints no longer looks into other machines' folders inside its origin. Run `spikemux weights ORIGIN --synapse-type static_synapse > /dev/null` once, which takes them in, and resume the branch again.
 
@@ -370,7 +370,7 @@ If you come from 0.5.0 or earlier, also read which results the sections below li
 - A `resume` that is paused before the run starts needs a second disk to vouch for it too. If it exits with 3, give the command again, unless you have replaced the machine.
 - Running machines that all share one folder no longer evict the last machine with another disk. They exit with 3 after `--timeout`. Resume them to go on without it.
 - A secret of fewer than 16 characters is refused with status 2. Make a new one with `(umask 077; head -c 32 /dev/urandom | base64 > secret)`. A secret that every user can read is refused too: run `chmod 600` on it.
-- Each user now has notes of their own in `/dev/shm`. At the first resume after the upgrade, or after another user has run the folder, the machines [count as rebooted](../docs/cluster.md#going-on-without-a-machine). Resume all of them that once.
+- Each user now has notes of their own in `/dev/shm`. At the first resume after the upgrade, or after another user has run the folder, the machines [count as rebooted](../docs/operators/machines.md#going-on-without-a-machine). Resume all of them that once.
 - `branch` exits with 2 if its origin crashed on several disks in the middle of a save that no disk at hand has marked. Give one of the two steps that the message names as `--from-step`, or first resume and stop the origin.
 
 **Models and edge files**
@@ -470,7 +470,7 @@ This version only mends. From 0.4.0 or earlier, read [0.5.0](#050) too: it lists
 Run these anew. All of their folders still open for reading.
 
 - **Runs that 0.4.0 or earlier began,** if a plastic delivery fell to under a 500th of its first size, or an earlier origin met a flaw of that release. 0.5.1 refuses or stops them
-  by name where it can tell (62, 288, 331, 393). Since 0.6.0, all such runs are [doubtful](../docs/earlier-releases.md#safe-and-doubtful-runs).
+  by name where it can tell (62, 288, 331, 393). Since 0.6.0, all such runs are [doubtful](../docs/upgrading/earlier-releases.md#safe-and-doubtful-runs).
 - **Edge files** whose rows begin with names or numbers of their own, beside an empty column or title, or a title of two words; and joined ones whose commented header has another separator or padding.
   So too ones with tabs, if a row had an empty first or last cell and a cell such as `#NV`, and ones with stray quotes in a further column. Their columns shifted, a unit was ignored, or the row was dropped. `spikemux plan` now reads them rightly or names the line. Stored runs still resume, with the network that they began with (35, 256, 263, 311, 350, 434, 441, 446, 447, 462, 464, 470).
 - **`iaf_cond_exp`** could be 0.00008 mV from its equation under sustained strong input. No spike was seen to differ, and stored runs go on as they began (283).

@@ -90,7 +90,7 @@ Faults and resuming:
 ### Added
 
 - `--shares`, the report's `balanced_shares` and `Placement::weighted`, for
-  [machines of uneven speed](../docs/cluster.md#machines-of-uneven-speed).
+  [machines of uneven speed](../docs/operators/machines.md#machines-of-uneven-speed).
 - A waiting process delivers the spikes that it already has. Hosts get this through `exchange`'s `early`.
 - `Dispatcher::deliver_split`, a visitor's `apply_all` and `row_prefetch.hpp`, for [faster hosts](../docs/builders/embedding.md).
 

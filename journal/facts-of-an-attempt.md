@@ -12,7 +12,7 @@
 | One last word from each rank | Not built. `MPI_Abort` kills healthy ranks before they speak, and the first to give up may be the one that is cut off. |
 | Lines on standard error, also while a rank waits | Chosen. They are of this attempt, and travel on Slurm's network. A rank that does not wait writes four or five in its life. |
 
-[The manual](../docs/slurm.md#what-the-processes-tell-the-script) has the format. Only `srun` can tell of a killed task or a lost node, so two patterns for its words remain.
+[The manual](../docs/operators/slurm.md#what-the-processes-tell-the-script) has the format. Only `srun` can tell of a killed task or a lost node, so two patterns for its words remain.
 
 ## What counts as evidence
 

@@ -3,7 +3,7 @@
 #
 #   sbatch [--nodes=N ...] job.sh MODEL|ORIGIN DIR [options of spikemux run or branch]
 #
-# Fit the nodes, cores and time to your cluster. docs/slurm.md says more.
+# Fit the nodes, cores and time to your cluster. docs/operators/slurm.md says more.
 #
 #SBATCH --job-name=spikemux
 #SBATCH --nodes=4

@@ -3,7 +3,7 @@
 //
 // A conversion only adds files to the model's copy, under names that no earlier release used. The folder
 // stays that release's until run.json is replaced, which a run does once it has passed all its checks.
-// docs/earlier-releases.md has the rules.
+// docs/upgrading/earlier-releases.md has the rules.
 #pragma once
 
 #include "launch/folder/files/manifest.hpp"

@@ -1,6 +1,6 @@
 // What a task tells the job script that started it, which sets SPIKEMUX_FACTS to ask for it. The facts go to
 // standard error: that is of this very attempt, and needs neither the run's folder nor its network.
-// docs/slurm.md has the format. All functions are safe from any thread, and only state_end() ever waits.
+// docs/operators/slurm.md has the format. All functions are thread-safe, and only state_end() ever waits.
 #pragma once
 
 #include <span>
