@@ -83,14 +83,14 @@ class Replayer {
   /// before each advance() that may have to be replayed.
   virtual void keep_since(Step /*step*/) {}
 
-  /// As Simulation::save(), without the replayable state.
+  /// Collective: as Simulation::save(), without the replayable state.
   virtual void save_brief(ItemWriter& items) = 0;
   /// Collective, for each stage in turn: computes the replayable state of `past.step`. Up to a branch's first
   /// step, the spikes count with the origin's parameters. One of the next two follows the last stage.
   virtual void replay(const Past& past) = 0;
   /// Collective: as Simulation::load(), and keeps what replay() has computed.
   virtual void load_brief(Step step, ItemReader& items) = 0;
-  /// Gives the items that Simulation::save() would have given in place of `brief`.
+  /// Collective: gives the items that Simulation::save() would have given in place of `brief`.
   virtual void make_whole(ItemReader& brief, ItemWriter& whole) = 0;
 
   /// Roughly how long it would take to replay all that this process has ever advanced. Without it, a replay

@@ -41,6 +41,27 @@ void advance(Engine& engine, const Model& model, bool holds, Step after, Step la
   }
 }
 
+void add_totals(const Engine& engine, Outcome& outcome) {
+  outcome.synaptic_events += engine.totals()[total_synaptic_events];
+  outcome.delivery_digest += engine.totals()[total_delivery_digest];
+}
+
+/// The engine keeps its weights, as if it had replayed them.
+void save_and_load_brief(Engine& engine, Step step, Outcome& outcome) {
+  Items brief;
+  engine.replayer()->save_brief(brief);
+  add_totals(engine, outcome);
+  engine.replayer()->load_brief(step, brief);
+}
+
+void save_by_making_whole(Engine& engine, Step step, Items& whole) {
+  Items base, brief;
+  engine.save(base);
+  engine.replayer()->save_brief(brief);
+  engine.replayer()->replay({step, step, &base, [] { return nullptr; }});
+  engine.replayer()->make_whole(brief, whole);
+}
+
 void rejoin(Communicator& communicator) {
   try {
     communicator.barrier(Channel::main);
@@ -105,9 +126,12 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
         Outcome own;
         advance(engine, model_, layout.holds, step_, pause, own);
         if (Items unused; pause > step_) engine.save(unused);
+        const bool tries_brief = pause > step_ && engine.replayer() != nullptr && !layout.holds;
+        if (tries_brief && pause % 2 == 1) save_and_load_brief(engine, pause, own);
         advance(engine, model_, layout.holds, pause, last, own);
         engine.close();
-        engine.save(*saved);
+        tries_brief ? save_by_making_whole(engine, last, *saved) : engine.save(*saved);
+        add_totals(engine, own);
         communicator.leave();
 
         const std::lock_guard lock(mutex);
@@ -117,8 +141,8 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
         outcome.synapses += stats.back().synapses;
         outcome.record.insert(outcome.record.end(), own.record.begin(), own.record.end());
         outcome.samples.insert(outcome.samples.end(), own.samples.begin(), own.samples.end());
-        outcome.synaptic_events += engine.totals()[total_synaptic_events];
-        outcome.delivery_digest += engine.totals()[total_delivery_digest];
+        outcome.synaptic_events += own.synaptic_events;
+        outcome.delivery_digest += own.delivery_digest;
       });
   std::sort(outcome.record.begin(), outcome.record.end());
   std::sort(outcome.samples.begin(), outcome.samples.end());

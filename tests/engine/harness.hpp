@@ -16,7 +16,7 @@ struct Layout {
   Compression compression = Compression::automatic;
   Sharing sharing = Sharing::automatic;
   DeliveryLimits delivery = {};
-  Step saves_at = 0;           ///< It saves after this step, and goes on.
+  Step saves_at = 0;           ///< It saves after this step, and goes on. It also tries brief items.
   bool apart = false;          ///< Each process is on a machine of its own, so late rows wait.
   bool holds = false;          ///< It holds the spikes of some steps back, and renews all meanwhile.
   bool holds_workers = false;  ///< See make_held_workers().

@@ -13,6 +13,7 @@ enum FieldTag : std::uint8_t {
   chain_tag = 5,
   witness_tag = 7,
   fresh_tag = 8,
+  brief_tag = 9,
   record_tag = 10
 };
 
@@ -58,6 +59,12 @@ void add_field(Bytes& description, const RecordFacts& facts) {
   put_field(output, record_tag, facts);
 }
 
+void mark_as_brief(Bytes& description) {
+  ByteWriter output(description);
+  output.varint(brief_tag);
+  output.varint(0);
+}
+
 Description decode_description(ByteView bytes, const Path& file) {
   ByteReader input(bytes);
   Description description{input.array<std::byte>()};
@@ -79,7 +86,7 @@ Description decode_description(ByteView bytes, const Path& file) {
       description.whereabouts = Whereabouts::from_bytes(field.rest());
     } else if (tag == record_tag) {
       description.record = field.get<RecordFacts>();
-    } else if (tag % 2 == 1) {
+    } else if (tag % 2 == 1 && tag != brief_tag) {
       throw InputError(fmt::format("{} has a field with the tag {}, which only a later spikemux reads",
                                    file.string(), tag));
     }

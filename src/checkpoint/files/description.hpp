@@ -19,6 +19,8 @@ struct Description {
 Bytes encode_description(ByteView fixed, const StoredRun& run, const Chain& chain = {},
                          const Whereabouts& whereabouts = {});
 void add_field(Bytes& description, const RecordFacts& facts);
+/// Makes releases up to 0.9.0 refuse a part, since they would take the simulator's brief items for damaged.
+void mark_as_brief(Bytes& description);
 /// Throws FormatError, or InputError if `file` has a field that must not be skipped and is not known.
 Description decode_description(ByteView bytes, const Path& file);
 

@@ -117,8 +117,9 @@ void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Coun
   write_index(std::move(index_), output);
   output.array(tail);
   if (anchor_) output.put(*anchor_);
-  sealed_bytes_ =
-      checkpoint::seal(output_.file(), FileKind::part, end_, encode_description(description, run, chain_));
+  description = encode_description(description, run, chain_);
+  if (anchor_) mark_as_brief(description);
+  sealed_bytes_ = checkpoint::seal(output_.file(), FileKind::part, end_, description);
 }
 
 PartReader::PartReader(SealedFile file) : file_(std::move(file)) {

@@ -152,7 +152,7 @@ Report forecasts_of(RehearsedRank& rehearsed, const RehearsalRequest& request) {
   const double span_s = result.last_step * model.step_ms / 1000;
   ItemCounter checkpoint;
   Replayer* const learning = rehearsed.rank.engine().replayer();
-  learning != nullptr ? learning->save_brief(checkpoint) : rehearsed.rank.engine().save(checkpoint);
+  learning != nullptr ? learning->save_slices(0, checkpoint) : rehearsed.rank.engine().save(checkpoint);
   const std::uint64_t weight_bytes = learning != nullptr ? learning->replayable_bytes() : 0;
 
   Report forecasts = {{"rank", rehearsed.rank.number()},

@@ -4,6 +4,7 @@
 
 #include "simulator/engine/delivery/block_reader.hpp"
 #include "simulator/engine/delivery/deliverer.hpp"
+#include "simulator/engine/delivery/passing_again.hpp"
 #include "simulator/engine/drawn/drawn_delivery.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
 #include "simulator/engine/state/chosen_synapses.hpp"
@@ -104,14 +105,19 @@ class Engine::Impl final : public Replayer {
     changed_ = true;
     is_mid_replay_ = false;
     start_at(step);
-    items_.load(items, is_brief);
+    if (is_brief) {
+      BriefInput brief = brief_input(volleys_in_items(network_, workers_, items, step));
+      items_.load(items, &brief);
+    } else {
+      items_.load(items, nullptr);
+    }
     neurons_.traces().restore_rows(communicator_, workers_);
     share_modulations(model_, network_.placement(), communicator_, network_.modulations());
     if (!spikes_give_input(model_)) return;
     gather_volleys(communicator_, neurons_.in_flight().list(step), [&](std::span<const Volley> volleys) {
       workers_.run([&](Worker worker) {
-        deliverers_[worker]->pass_again(volleys);
-        if (drawn_) drawn_->pass_again(worker, volleys);
+        pass_again(network_, worker, volleys, input_);
+        if (drawn_) drawn_->pass_again(worker, volleys, input_);
       });
     });
   }
@@ -125,7 +131,11 @@ class Engine::Impl final : public Replayer {
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void keep_since(Step step) override { normalizing_.keep_since(step, input_.now()); }
-  void save_brief(ItemWriter& items) override { save(items, 0, true); }
+  void save_brief(ItemWriter& items) override {
+    deliver_all();
+    BriefInput brief = brief_input(neurons_.in_flight().list(input_.now()));
+    if (!items_.save(items, 0, true, &brief)) on_overflow_();
+  }
   /// journal/slices-on-a-slow-network.md and learning-rules.md have the measured ratios.
   std::optional<Duration> replay_time() const override {
     const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
@@ -140,7 +150,7 @@ class Engine::Impl final : public Replayer {
     weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
   }
   void make_whole(ItemReader& brief, ItemWriter& whole) override {
-    weight_replay_.add_weights_to_items(network_, workers_, brief, whole);
+    weight_replay_.make_whole(network_, communicator_, workers_, brief, whole);
   }
   std::optional<Digest> weights_digest(Step step) {
     if (!learns() || is_mid_replay_ || step != input_.now()) return std::nullopt;
@@ -296,7 +306,8 @@ class Engine::Impl final : public Replayer {
         std::ranges::max(times_, {}, [](const Times& each) { return each.update + each.deliver; });
     EngineStats stats{.synapses = network_.synapses(),
                       .synapse_bytes = network_.bytes(),
-                      .neuron_bytes = neurons_.bytes() + input_.bytes() + late_rows_.bytes(),
+                      .neuron_bytes = neurons_.bytes() + input_.bytes() + late_rows_.bytes() +
+                                      (expected_input_ ? expected_input_->bytes() : 0),
                       .update = busiest.update,
                       .deliver = busiest.deliver,
                       .sample = sample_time_,
@@ -321,6 +332,11 @@ class Engine::Impl final : public Replayer {
       stats.table_bytes += network_.blocks()->bytes();
     }
     return stats;
+  }
+
+  /// Collective.
+  BriefInput brief_input(std::vector<Volley> own) {
+    return {network_, drawn_.get(), communicator_, workers_, input_, expected_input_, std::move(own)};
   }
 
   bool records_all() const {
@@ -539,6 +555,7 @@ class Engine::Impl final : public Replayer {
   std::vector<Sample> event_samples_;       // those of later portions, descending
   Network network_;
   PortInputs input_;
+  std::optional<PortInputs> expected_input_;  // from the first BriefInput on
   Neurons neurons_;
   Normalizing normalizing_;
   NeuronItems items_;

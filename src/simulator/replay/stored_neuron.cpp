@@ -8,20 +8,29 @@
 
 namespace spikemux::sim {
 
+ByteView take_weights_and_state(const Model& model, SourceId neuron, ByteReader& in) {
+  const ByteView weights = in.raw(in.count(sizeof(double)) * sizeof(double));
+  SavedNeuron::read(population_of(model, neuron).shape(), in);
+  return weights;
+}
+
 ByteView take_pending_input(Port ports, ByteReader& in) {
   const ByteView all = in.rest();
-  for (Port port = 0; port < ports; ++port) {
-    while (in.varint() != 0) in.get<double>();
+  if (ByteReader ahead = in; ports > 0 && ahead.varint() == brief_input_key) {
+    ahead.view();
+    in = ahead;
+  } else {
+    for (Port port = 0; port < ports; ++port) {
+      while (in.varint() != 0) in.get<double>();
+    }
   }
   return all.first(all.size() - in.rest().size());
 }
 
 StoredNeuron::StoredNeuron(const Model& model, SourceId neuron, ByteView item) {
   ByteReader in(item);
-  weights = in.raw(in.count(sizeof(double)) * sizeof(double));
-  const NeuronShape shape = population_of(model, neuron).shape();
-  SavedNeuron::read(shape, in);
-  take_pending_input(shape.ports, in);
+  weights = take_weights_and_state(model, neuron, in);
+  take_pending_input(population_of(model, neuron).ports, in);
   traces = in.rest();
   read_traces(model, in);
   traces = traces.first(traces.size() - in.rest().size());

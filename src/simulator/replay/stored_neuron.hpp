@@ -23,7 +23,13 @@ struct StoredNeuron {
   ByteView history;      ///< For SpikeHistory::load(). Empty if there are no weights.
 };
 
-/// Takes one neuron's pending sums from `in`.
+/// Takes all that comes before an item's pending input from `in`, and returns the weights.
+ByteView take_weights_and_state(const Model& model, SourceId neuron, ByteReader& in);
+
+/// No sum has this key. An array of bytes follows it, which stands for the sums of all ports.
+inline constexpr std::uint64_t brief_input_key = 1;
+
+/// Takes one neuron's pending input from `in`.
 ByteView take_pending_input(Port ports, ByteReader& in);
 
 /// Takes one neuron's traces from `in`. A neuron that has not fired has none.

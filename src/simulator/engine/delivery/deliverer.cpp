@@ -53,37 +53,4 @@ void Deliverer::clear() {
   transmitter_.clear();
 }
 
-void Deliverer::pass_again(std::span<const Volley> volleys) {
-  if (volleys.empty()) return;
-  Transmitter transmitter(network_, worker_, nullptr, false, [&](SynapseType type, DeliveryBatch& batch) {
-    batch.drop_arrived(input_.now());
-    add_batch(input_of(type), worker_, batch);
-  });
-  constexpr std::size_t rows_at_once = 256;
-  std::vector<RowSpike> rows;
-  for (SynapseType type = 0; type < network_.stores().size(); ++type) {
-    const auto pass_rows = [&] {
-      transmitter.transmit(type, rows);
-      rows.clear();
-    };
-    auto next = volleys.begin();
-    SourceId last_source = 0;
-    network_.for_own_rows(worker_, type, [&](const Row& row) {
-      if (row.source < std::exchange(last_source, row.source)) next = volleys.begin();  // in the next block
-      if (next != volleys.end() && next->source < row.source)
-        next = std::ranges::lower_bound(next, volleys.end(), row.source, {}, &Volley::source);
-      for (auto volley = next; volley != volleys.end() && volley->source == row.source; ++volley) {
-        for (std::uint32_t spike = 0; spike < volley->count; ++spike) {
-          const RowSpike more = {row, volley->step};
-          if (network_.first_target(worker_, type, {&more, 1}) != network_.first_target(worker_, type, rows))
-            pass_rows();
-          rows.push_back(more);
-          if (rows.size() == rows_at_once) pass_rows();
-        }
-      }
-    });
-    pass_rows();
-  }
-}
-
 }  // namespace spikemux::sim

@@ -25,9 +25,6 @@ class Deliverer final : public RowReader {
   bool catch_up() override;
   bool work_ahead() override;
 
-  /// Adds the input that these spikes, which are sorted by source, have still to bring through this worker's
-  /// share of the rows. It counts in no digest.
-  void pass_again(std::span<const Volley> volleys);
   /// Forgets the late rows and the digest.
   void clear();
 

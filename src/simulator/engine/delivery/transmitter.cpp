@@ -70,6 +70,24 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, con
   }
 }
 
+void Transmitter::transmit_again(SynapseType type, std::span<const RowSpike> rows) {
+  SynapseStore& store = network_.stores()[type];
+  if (!learns(store.type())) return transmit(type, rows);
+  RowBatches batches(store, rows);
+  for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
+    fetch_all(batches.list_lines());
+    network_.unpack(worker_, type, some, batch_);
+    float* weight = batch_.weights.data();
+    for (const RowSpike& row : some) {
+      const LearnedWeights learned = store.learned(row.first);
+      for (std::size_t i = 0; i < row.count; ++i) *weight++ = static_cast<float>(learned[i].value);
+    }
+    network_.grid().round_plastic({batch_.weights.data(), batch_.size});
+    if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch_);
+    deliver_(type, batch_);
+  }
+}
+
 void Transmitter::finish() {
   if (learner_) learner_->finish();
 }

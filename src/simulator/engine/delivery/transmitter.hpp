@@ -22,6 +22,8 @@ class Transmitter {
   /// Rows of blocks come with arrivals, by their ids, if they have traces. Any others have traces of their
   /// own.
   void transmit(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals = nullptr);
+  /// For a type that can_pass_again(). Learning synapses stay as they are, and give their weights as float32.
+  void transmit_again(SynapseType type, std::span<const RowSpike> rows);
   /// Some learning synapses are passed only by this, or by a later transmit().
   void finish();
   void check_weights() const {

@@ -132,16 +132,16 @@ void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
       workers_[worker]->next_ring.begin_block(input_[0].ring_for(ring_owner, *job.next_tile, 0));
     }
     for (const Piece& piece : std::span(home.pieces).subspan(job.first, job.size))
-      draw(worker, ring_owner, piece, spikes.of(piece.sources), true);
+      draw(worker, ring_owner, piece, spikes.of(piece.sources), input_, true);
   }
 }
 
-void DrawnDelivery::pass_again(Worker worker, std::span<const Volley> volleys) {
+void DrawnDelivery::pass_again(Worker worker, std::span<const Volley> volleys, PortInputs& inputs) {
   constexpr std::size_t spikes_at_once = 1 << 16;
   std::vector<Spike> spikes;
   for (const Piece& piece : workers_[worker]->pieces) {
     const auto pass = [&] {
-      draw(worker, worker, piece, spikes, false);
+      draw(worker, worker, piece, spikes, inputs, false);
       spikes.clear();
     };
     auto volley = std::ranges::lower_bound(volleys, piece.sources.first, {}, &Volley::source);
@@ -157,13 +157,13 @@ void DrawnDelivery::pass_again(Worker worker, std::span<const Volley> volleys) {
 }
 
 void DrawnDelivery::draw(Worker worker, Worker ring_owner, const Piece& piece, std::span<const Spike> spikes,
-                         bool are_new) {
+                         PortInputs& inputs, bool are_new) {
   if (spikes.empty()) return;
   PerWorker& own = *workers_[worker];
   const Projection& projection = piece.feed->drawn->projection();
   const Interval delays = piece.feed->drawn->delay_range();
   const Port port = port_of(projection.receptor);
-  PendingInput& input = input_[port];
+  PendingInput& input = inputs[port];
   const bool is_plain = are_new && !audit_ && !piece.reaches_parrots && !piece.double_weight;
 
   const auto audit = [&](const TargetTile& tile, const Candidates& drawn) {

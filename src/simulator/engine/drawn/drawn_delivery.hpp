@@ -23,8 +23,8 @@ class DrawnDelivery {
   void offer(Worker worker);
   /// Called by all workers.
   void deliver(Worker worker, const PulledSpikes& spikes);
-  /// See Deliverer::pass_again.
-  void pass_again(Worker worker, std::span<const Volley> volleys);
+  /// As pass_again() does for stored synapses.
+  void pass_again(Worker worker, std::span<const Volley> volleys, PortInputs& inputs);
   void forget_digest();
 
   std::uint64_t deliveries() const;
@@ -39,7 +39,7 @@ class DrawnDelivery {
   void cut(std::uint32_t block, double synapses_per_piece);
   /// If they `are_new`, they count. If not, only the input that has yet to arrive is added.
   void draw(Worker worker, Worker ring_owner, const Piece& piece, std::span<const Spike> spikes,
-            bool are_new);
+            PortInputs& inputs, bool are_new);
 
   const Network& network_;
   PortInputs& input_;

@@ -92,6 +92,13 @@ class PendingInput {
   /// For a worker that has no tile left: helps with those that others are taking.
   void help_taking(Worker worker);
 
+  /// Calls visit(steps) with the steps of each window in which input may still arrive.
+  template <class Visit>
+  void for_pending_windows(Worker worker, const Visit& visit) const {
+    const Step last = now(worker) + geometry_.max_delay;
+    for (Interval steps{0, now(worker)}; steps.last < last;)
+      visit(steps = geometry_.part_of_window(steps.last + 1, last));
+  }
   /// Shows a tile's sums for the window of `step`, unless it has none, and changes nothing.
   void peek(Worker worker, std::uint32_t tile, Step step, const std::function<void(SumBlock&)>& visit);
   /// Adds one of those sums again. Called by the tile's worker.

@@ -11,6 +11,15 @@ namespace {
 /// With more listed cells, adding up their whole row is faster.
 std::size_t most_listed(const InputGeometry& geometry) { return geometry.sign_cells / 32; }
 
+/// In vectors. It may also be false for very large sums.
+bool are_multiples(std::span<const double> sums, double quantum) {
+  const double rounder = quantum * 0x1p52;
+  std::uint64_t rests = 0;
+  for (const double sum : sums)
+    rests |= std::bit_cast<std::uint64_t>(std::abs(sum) + rounder - rounder - std::abs(sum));
+  return rests == 0;
+}
+
 }  // namespace
 
 SumBlock::SumBlock(const InputGeometry& geometry, const InputGrid& grid, std::byte* memory)
@@ -128,6 +137,9 @@ std::size_t SumBlock::settle(Step step) {
   if (grid_.adds_up_all()) return listed.empty() ? usual_planes_ : grid_.planes();
   const bool was_dealt_out = !listed.empty();
   const SumGrid::Plane plane = grid_.sums().plane(0);
+  if (!was_dealt_out &&
+      are_multiples(doubles_.subspan(first, std::size_t{2} * geometry_.sign_cells), plane.quantum))
+    return usual_planes_;
   for (Cell cell = first, end = first + 2 * geometry_.sign_cells; cell < end; ++cell) {
     const bool has_fine_digits = plane.part_of(doubles_[cell]) != doubles_[cell];
     if (has_fine_digits) list_if_new(cell);

@@ -3,11 +3,44 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/engine/neurons/sort_by_source.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// In two or three bytes each, since every process gets them.
+Bytes pack(std::span<const Volley> volleys) {
+  Bytes bytes;
+  if (volleys.empty()) return bytes;
+  ByteWriter out(bytes);
+  const Step last = std::ranges::max(volleys, {}, &Volley::step).step;
+  out.put(last);
+  for (SourceId source = 0; const Volley volley : volleys) {
+    out.varint(std::uint64_t{volley.source - std::exchange(source, volley.source)} << 1 |
+               (volley.count > 1 ? 1 : 0));
+    out.varint(last - volley.step);
+    if (volley.count > 1) out.varint(volley.count);
+  }
+  return bytes;
+}
+
+void unpack(ByteView bytes, std::vector<Volley>& into) {
+  if (bytes.empty()) return;
+  ByteReader in(bytes);
+  const auto last = in.get<Step>();
+  for (SourceId source = 0; !in.empty();) {
+    const std::uint64_t key = in.varint();
+    source += static_cast<SourceId>(key >> 1);
+    into.push_back({source, static_cast<Step>(last - in.varint()),
+                    key % 2 == 1 ? static_cast<std::uint32_t>(in.varint()) : 1});
+  }
+}
+
+}  // namespace
 
 bool spikes_give_input(const Model& model) {
   return std::ranges::none_of(
@@ -15,7 +48,7 @@ bool spikes_give_input(const Model& model) {
 }
 
 SpikesInFlight::SpikesInFlight(const Model& model, Worker workers) : lists_(workers) {
-  if (!spikes_give_input(model)) return;
+  if (!spikes_give_input(model) && std::ranges::none_of(model.synapse_types, learns)) return;
   struct Edge {
     bool begins;
     Step delay;
@@ -82,13 +115,20 @@ void SpikesInFlight::save(std::span<const Volley> list, SourceId neuron, Step no
   }
 }
 
-void SpikesInFlight::load(Worker worker, SourceId neuron, Step now, ByteReader& in) {
-  for (std::size_t left = in.count(2); left > 0; --left) {
+std::vector<Volley> SpikesInFlight::read(SourceId neuron, Step now, ByteReader& in) {
+  std::vector<Volley> volleys(in.count(2));
+  for (Volley& volley : volleys) {
     const std::uint64_t age = in.varint();
     const std::uint64_t count = in.varint();
     if (age >= now || count == 0 || count > max_multiplicity)
       throw FormatError("a neuron's spikes in flight do not fit the checkpoint");
-    const Volley volley = {neuron, static_cast<Step>(now - age), static_cast<std::uint32_t>(count)};
+    volley = {neuron, static_cast<Step>(now - age), static_cast<std::uint32_t>(count)};
+  }
+  return volleys;
+}
+
+void SpikesInFlight::load(Worker worker, SourceId neuron, Step now, ByteReader& in) {
+  for (const Volley volley : read(neuron, now, in)) {
     if (!has_arrived(volley, now)) lists_[worker].volleys.push_back(volley);
   }
 }
@@ -100,15 +140,19 @@ void gather_volleys(Communicator& communicator, std::span<const Volley> own,
   for (std::uint64_t rounds = (total + volleys_at_once - 1) / volleys_at_once; rounds > 0; --rounds) {
     const std::span<const Volley> some = own.first((own.size() + rounds - 1) / rounds);
     own = own.subspan(some.size());
-    Bytes bytes;
-    ByteWriter(bytes).raw(std::as_bytes(some));
     std::vector<Volley> all;
-    for (const Bytes& part : communicator.all_gather(Channel::main, std::move(bytes))) {
-      for (ByteReader in(part); !in.empty();) all.push_back(in.get<Volley>());
-    }
-    std::ranges::sort(all);
+    for (const Bytes& part : communicator.all_gather(Channel::main, pack(some))) unpack(part, all);
+    sort_by_source(all);
     visit(all);
   }
+}
+
+std::vector<Volley> all_volleys(Communicator& communicator, std::span<const Volley> own) {
+  std::vector<Volley> all;
+  gather_volleys(communicator, own,
+                 [&](std::span<const Volley> some) { all.insert(all.end(), some.begin(), some.end()); });
+  sort_by_source(all);
+  return all;
 }
 
 }  // namespace spikemux::sim

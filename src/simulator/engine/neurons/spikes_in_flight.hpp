@@ -2,6 +2,7 @@
 //
 // Static synapses give a spike the same input whenever it passes them. So a checkpoint of a model that has no
 // others holds each neuron's last few spikes instead of its pending sums, and loading it passes them again.
+// A model that learns keeps them for its BriefInput.
 #pragma once
 
 #include <functional>
@@ -16,6 +17,9 @@ namespace spikemux::sim {
 /// Whether the model's pending input follows from its last spikes.
 bool spikes_give_input(const Model& model);
 
+/// Whether such a synapse still tells what its source's last spike has delivered.
+inline bool can_pass_again(const SynapseTypeSpec& type) { return learns(type) || !has_trace(type); }
+
 /// A source's spikes in one step. A parrot may fire millions.
 struct Volley {
   SourceId source = 0;
@@ -28,7 +32,7 @@ struct Volley {
 /// and load at the same time.
 class SpikesInFlight {
  public:
-  /// It keeps none unless spikes_give_input().
+  /// It keeps none unless spikes_give_input(), or the model learns.
   SpikesInFlight(const Model& model, Worker workers);
 
   /// Forgets all. No delay in any process is longer than `longest_delay`.
@@ -40,6 +44,8 @@ class SpikesInFlight {
   std::vector<Volley> list(Step now) const;
   /// Writes one neuron's part of such a list.
   static void save(std::span<const Volley> list, SourceId neuron, Step now, ByteWriter& out);
+  /// Takes what save() has written.
+  static std::vector<Volley> read(SourceId neuron, Step now, ByteReader& in);
   void load(Worker worker, SourceId neuron, Step now, ByteReader& in);
 
  private:
@@ -60,8 +66,10 @@ class SpikesInFlight {
   std::vector<List> lists_;  // by worker
 };
 
-/// Collective: shows all processes' volleys, a bounded number at a time and those by source.
+/// Collective: shows all processes' volleys, a bounded number at a time. Those and `own` are by source.
 void gather_volleys(Communicator& communicator, std::span<const Volley> own,
                     const std::function<void(std::span<const Volley>)>& visit);
+/// The same, all at once.
+std::vector<Volley> all_volleys(Communicator& communicator, std::span<const Volley> own);
 
 }  // namespace spikemux::sim

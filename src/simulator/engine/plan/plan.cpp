@@ -250,6 +250,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
   double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
+  const double brief_input_bytes = census.learning > 0 ? std::max(input_bytes(queued), ring_bytes) : 0;
   double entries = entries_of_all_sources(model, processes, patches, row_types, options);
   if (placement.block_size() > 1) {
     const BlockPlan blocks(model, row_types, process_for(geometry.max_delay), options, placement,
@@ -281,7 +282,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                               input_bytes(0) + neurons * fired_spike_bytes;
 
   const double while_running =
-      result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +
+      result.buffer_bytes + result.neuron_bytes + brief_input_bytes + SourceTraces::predict_bytes(traces) +
       sample_bytes(model, parts, rate_hz) + workers * weight_list_bytes(census.learning / workers) +
       static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
       (census.learning > 0 ? workers * learner_bytes : 0) +

@@ -57,12 +57,19 @@ void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> 
 }
 
 void DeliveryBatch::drop_arrived(Step now) {
-  for (std::size_t i = 0; i < size; ++i) {
-    if (sent[i] + delays[i] > now) continue;
-    delays[i] = now + 1 - sent[i];
-    weights[i] = 0;
-    if (!doubles.empty()) doubles[i] = 0;
+  const bool has_doubles = !doubles.empty();
+  std::size_t kept = 0;
+  for (std::size_t i = 0, end = size; i < end; ++i) {
+    const Step step = sent[i], delay = delays[i];
+    positions[kept] = positions[i];
+    sent[kept] = step;
+    delays[kept] = delay;
+    weights[kept] = weights[i];
+    if (has_doubles) doubles[kept] = doubles[i];
+    kept += step + delay > now ? 1 : 0;
   }
+  size = kept;
+  if (has_doubles) doubles.resize(kept);
 }
 
 void DeliveryBatch::resize(std::size_t synapses) {

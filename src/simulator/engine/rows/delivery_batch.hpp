@@ -16,7 +16,7 @@ struct DeliveryBatch {
   void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
   /// If it grows beyond any earlier size, the values are lost.
   void resize(std::size_t synapses);
-  /// Turns the deliveries that have arrived by step `now` into ones that add nothing.
+  /// Removes the deliveries that have arrived by step `now`.
   void drop_arrived(Step now);
 
   std::size_t size = 0;

@@ -45,11 +45,7 @@ std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placem
     take_pending_input(shape.ports, in);
     if (!in.empty()) own.load(0, id, now, in);
   }
-  std::vector<Volley> all;
-  gather_volleys(communicator, own.list(now),
-                 [&](std::span<const Volley> some) { all.insert(all.end(), some.begin(), some.end()); });
-  std::ranges::sort(all);
-  return all;
+  return all_volleys(communicator, own.list(now));
 }
 
 void BranchItems::read(SourceId neuron, Bytes& item) {

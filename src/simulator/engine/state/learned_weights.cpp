@@ -209,7 +209,7 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
   });
 }
 
-void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit) {
+void skip_learned_weights(const Network& network, Workers& workers, const WeightList& visit) {
   workers.run([&](Worker worker) {
     for (std::uint32_t index = 0; index < network.share().of_worker(worker).size(); ++index) {
       if (network.share().has_neuron(index)) visit(worker, index, {});

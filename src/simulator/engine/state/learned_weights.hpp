@@ -23,7 +23,7 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill,
                            Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
 /// Visits each neuron with an empty list, for brief items.
-void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit);
+void skip_learned_weights(const Network& network, Workers& workers, const WeightList& visit);
 
 /// The bytes of all lists together.
 std::uint64_t learned_weight_bytes(const Network& network);

@@ -19,7 +19,7 @@ NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, P
     stored_input_.emplace_back(network.geometry(), network.grid(), network.model().sum_keys, input[port]);
 }
 
-bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay) {
+bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, BriefInput* brief) {
   has_factors_ = serves_replay && factors_.any();
   const Step now = input_.now();
   saves_link_ = slices != 0 && slices != all_slices;
@@ -27,7 +27,7 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay) {
   if (keeps_spikes_ && now - std::min(now, network_.longest_delay()) >= sums_loaded_at_)
     saved_volleys_ = neurons_.in_flight().list(now);
   const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-    save_neuron(worker, index, weights, items);
+    save_neuron(worker, index, weights, items, brief);
   };
   read_learned_weights(network_, workers_, save, slices, &list_room_);
   if (slices == all_slices) list_room_ = {};
@@ -41,7 +41,7 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay) {
 }
 
 void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights,
-                              ItemWriter& items) {
+                              ItemWriter& items, BriefInput* brief) {
   const InputGeometry& geometry = network_.geometry();
   const std::uint32_t position = share_.first_position(worker) + index;
   const std::uint32_t in_tile = index % geometry.tile_size();
@@ -54,6 +54,8 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   const Port ports = population_of(network_.model(), neuron).ports;
   if (saved_volleys_ || saves_link_) {
     StoredInput::save_nothing(ports, out);
+  } else if (brief != nullptr) {
+    is_exact &= brief->save(worker, position, out);
   } else {
     if (in_tile == 0) {
       tile_input.resize(neurons_.tile_at(position).ports());
@@ -72,17 +74,18 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   items.add(neuron, item);
 }
 
-void NeuronItems::load(ItemReader& items, bool is_brief) {
+void NeuronItems::load(ItemReader& items, BriefInput* brief) {
+  const bool is_brief = brief != nullptr;
   has_factors_ = is_brief && factors_.any();
   sums_loaded_at_ = 0;
   const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-    load_neuron(worker, index, weights, items);
+    load_neuron(worker, index, weights, items, brief);
   };
   write_learned_weights(network_, workers_, load, is_brief ? 0 : all_slices);
 }
 
 void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<double> weights,
-                              ItemReader& items) {
+                              ItemReader& items, BriefInput* brief) {
   const std::uint32_t position = share_.first_position(worker) + index;
   const SourceId neuron = share_.neurons()[position];
   items.read(neuron, scratch_[worker].item);
@@ -90,7 +93,11 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   read_weight_list(in, weights);
   neurons_.tile_at(position).load(index % network_.geometry().tile_size(), in);
   const Port ports = population_of(network_.model(), neuron).ports;
-  for (Port port = 0; port < ports; ++port) stored_input_[port].load(worker, position, in);
+  if (brief != nullptr) {
+    brief->load(worker, position, in);
+  } else {
+    for (Port port = 0; port < ports; ++port) stored_input_[port].load(worker, position, in);
+  }
   neurons_.traces().load(position, in);
   network_.modulations().load(network_.model(), neuron,
                               Modulations::take_stored(network_.model(), neuron, in));

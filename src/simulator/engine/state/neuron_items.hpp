@@ -2,14 +2,14 @@
 //
 // An item is the neuron's learning weights, its state, each port's pending sums, its traces, any Modulations
 // and its history. If its spikes in flight follow, they stand for all pending input, and there are no sums. A
-// brief item has no weights. One with only some slices serves a replay, and has no sums. Both end with any
-// RoundFactors.
+// brief item has no weights, and BriefInput for its sums. One with only some slices serves a replay, and has
+// no sums. Both end with any RoundFactors.
 #pragma once
 
 #include <atomic>
 
 #include "simulator/engine/neurons/neurons.hpp"
-#include "simulator/engine/state/stored_input.hpp"
+#include "simulator/engine/state/brief_input.hpp"
 #include "simulator/replay/round_factors.hpp"
 
 namespace spikemux::sim {
@@ -19,9 +19,10 @@ class NeuronItems {
   NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input, RoundFactors& factors);
 
   /// All spikes must have passed their synapses. Returns whether all pending sums are exact.
-  bool save(ItemWriter& items, Slices slices, bool serves_replay);
+  bool save(ItemWriter& items, Slices slices, bool serves_replay, BriefInput* brief = nullptr);
   /// The pending input must be empty, and at the items' step. What the spikes in flight bring is not added.
-  void load(ItemReader& items, bool is_brief);
+  /// `brief` is null unless the items are.
+  void load(ItemReader& items, BriefInput* brief);
   /// Goes back to step 0.
   void reset();
 
@@ -32,8 +33,10 @@ class NeuronItems {
     bool is_exact = true;
   };
 
-  void save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights, ItemWriter& items);
-  void load_neuron(Worker worker, std::uint32_t index, std::span<double> weights, ItemReader& items);
+  void save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights, ItemWriter& items,
+                   BriefInput* brief);
+  void load_neuron(Worker worker, std::uint32_t index, std::span<double> weights, ItemReader& items,
+                   BriefInput* brief);
 
   Network& network_;
   const Share& share_;

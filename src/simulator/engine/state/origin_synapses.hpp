@@ -2,13 +2,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
-#include <thread>
 
 #include "simulator/dynamics/input/inherited_input.hpp"
-#include "simulator/dynamics/input/input_grid.hpp"
-#include "simulator/engine/neurons/spikes_in_flight.hpp"
-#include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/engine/state/redrawn_synapses.hpp"
 
 namespace spikemux::sim {
 
@@ -31,17 +27,7 @@ class OriginSynapses {
   /// By step of arrival: the excitatory sum's planes, then the inhibitory one's.
   using Sums = std::map<Step, std::vector<double>>;
 
-  /// The connections that have spikes in flight, onto neurons that are drawn together.
-  struct Group {
-    std::vector<SourceId> neurons;
-    std::vector<std::vector<Connection>> lists;  ///< With the weights that arrive.
-  };
-
-  /// Valid until the thread's next call.
-  std::span<const Connection> fired_onto(SourceId neuron) const;
   double* planes_of(Step arrival, bool inhibitory, Sums& sums) const;
-  /// `sums` are by port.
-  void pass_spikes(SourceId neuron, std::span<Sums> sums) const;
   void add_totals(SourceId neuron, Sums& sums, std::vector<StepInput>& inputs) const;
 
   const Model& branch_;
@@ -49,15 +35,9 @@ class OriginSynapses {
   Step step_;
   InputGrid grid_;
   Model apart_;  ///< The origin with a type for each projection, so that a connection tells which it is of.
-  std::vector<Volley> in_flight_;
-  std::vector<bool> has_fired_;  ///< By source: whether it is among those.
-  std::vector<SourceId> fired_;
-  std::function<bool(SourceId)> wanted_;
   bool scales_;
-  Wiring wiring_;
-  std::uint32_t group_size_;
-  mutable std::mutex mutex_;
-  mutable std::map<std::thread::id, Group> last_groups_;
+  Wiring wiring_;  ///< Of the learning synapses, if their weights are scaled.
+  RedrawnSynapses in_flight_;
 };
 
 }  // namespace spikemux::sim

@@ -16,6 +16,12 @@ unsigned ahead_shift_for(const InputGrid& grid, std::uint8_t fixed_bits) {
   return 1 + (fixed_bits > 0 ? fixed_bits : plane_bits_for(grid.plain().planes()));
 }
 
+std::uint64_t key_of(const InputGrid& grid, SumKeys keys, const StoredSum& sum) {
+  const std::size_t plane = keys.own > 0 || !grid.is_plain() ? 0 : sum.plane;
+  return std::uint64_t{sum.ahead} << ahead_shift_for(grid, keys.own) | plane << 1 |
+         (sum.inhibitory ? inhibitory_bit : 0);
+}
+
 /// A row of a block's sums, with the key that is stored before each.
 struct KeyedRow {
   KeyedRow(std::uint64_t number, const double* row, Bytes& scratch) : sums(row) {
@@ -94,45 +100,72 @@ void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteR
   }
 }
 
+void write_stored_sums(const InputGrid& grid, SumKeys keys, std::span<const StoredSum> sums,
+                       ByteWriter& out) {
+  for (const StoredSum& sum : sums) {
+    out.varint(key_of(grid, keys, sum));
+    out.put(sum.value);
+  }
+  out.varint(0);
+}
+
 StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, SumKeys keys,
                          PendingInput& input)
     : geometry_(geometry), input_(input), grid_(grid), keys_(keys) {}
 
-bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
+void StoredInput::visit_rows(Worker worker, std::uint32_t tile,
+                             const std::function<void(std::span<const SumRow>)>& visit) const {
   queue_kept_rows(input_, worker, tile);
   const Step now = input_.now(worker);
-  for (Bytes& bytes : neurons) bytes.clear();
-  std::vector<KeyedRow> rows;
-  Bytes key_scratch;
-  bool is_exact = true;
-  for (Interval steps{0, now}; steps.last - now < geometry_.max_delay;) {
-    steps = geometry_.part_of_window(steps.last + 1, now + geometry_.max_delay);
+  std::vector<SumRow> rows;
+  input_.for_pending_windows(worker, [&](Interval steps) {
     input_.peek(worker, tile, steps.first, [&](SumBlock& block) {
       rows.clear();
       for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
         const std::size_t planes = block.settle(arrival);
-        for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
-          const std::uint64_t key = std::uint64_t{arrival - now} << ahead_shift_for(grid_, keys_.own) | sign;
-          // The other planes carry into the first.
-          for (const double sum : std::span(block.sums_of(arrival, sign != 0, 0), neurons.size()))
-            is_exact &= grid_.is_exact(0, sum);
+        for (const bool inhibitory : {false, true}) {
           for (std::size_t plane = 0; plane < planes; ++plane)
-            rows.emplace_back(keys_.own > 0 || !grid_.is_plain() ? key : key | plane << 1,
-                              block.sums_of(arrival, sign != 0, plane), key_scratch);
+            rows.push_back({{arrival - now, inhibitory, plane}, block.sums_of(arrival, inhibitory, plane)});
         }
       }
-      if (grid_.limit() > grid_.plain().limit()) vouch_for_sums_from(grid_.plain().limit(), rows, neurons);
-      save_rows(rows, neurons);
+      visit(rows);
     });
-  }
+  });
+}
+
+bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
+  for (Bytes& bytes : neurons) bytes.clear();
+  std::vector<KeyedRow> keyed;
+  Bytes key_scratch;
+  bool is_exact = true;
+  visit_rows(worker, tile, [&](std::span<const SumRow> rows) {
+    keyed.clear();
+    for (const SumRow& row : rows) {
+      keyed.emplace_back(key_of(grid_, keys_, row.cell), row.sums, key_scratch);
+      if (row.cell.plane > 0) continue;  // The other planes carry into the first.
+      for (const double sum : std::span(row.sums, neurons.size())) is_exact &= grid_.is_exact(0, sum);
+    }
+    if (grid_.limit() > grid_.plain().limit()) vouch_for_sums_from(grid_.plain().limit(), keyed, neurons);
+    save_rows(keyed, neurons);
+  });
   for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
   return is_exact;
 }
 
-void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
-  read_stored_sums(grid_, keys_, geometry_.max_delay, in, [&](const StoredSum& sum) {
-    input_.add_sum(worker, position, input_.now(worker) + sum.ahead, sum.inhibitory, sum.plane, sum.value);
+void StoredInput::list(Worker worker, std::uint32_t tile, std::span<std::vector<StoredSum>> neurons) const {
+  for (std::vector<StoredSum>& sums : neurons) sums.clear();
+  visit_rows(worker, tile, [&](std::span<const SumRow> rows) {
+    for (const SumRow& row : rows) {
+      for (std::size_t neuron = 0; neuron < neurons.size(); ++neuron) {
+        if (row.sums[neuron] != 0) neurons[neuron].emplace_back(row.cell).value = row.sums[neuron];
+      }
+    }
   });
+}
+
+void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
+  read_stored_sums(grid_, keys_, geometry_.max_delay, in,
+                   [&](const StoredSum& sum) { add(worker, position, sum); });
 }
 
 }  // namespace spikemux::sim

@@ -24,6 +24,9 @@ std::uint8_t plane_bits_for(std::size_t planes);
 void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteReader& in,
                       const std::function<void(const StoredSum&)>& take);
 
+/// Writes some that read_stored_sums() will pass on. They must be below the plain grid's limit.
+void write_stored_sums(const InputGrid& grid, SumKeys keys, std::span<const StoredSum> sums, ByteWriter& out);
+
 /// Of one port.
 class StoredInput {
  public:
@@ -31,14 +34,29 @@ class StoredInput {
 
   /// Fills `neurons`, which has an element for each of the tile's. Returns whether all sums are exact.
   bool save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
+  /// The same sums as lists, in the order of their arrival and sign.
+  void list(Worker worker, std::uint32_t tile, std::span<std::vector<StoredSum>> neurons) const;
   /// For all ports of a neuron.
   static void save_nothing(Port ports, ByteWriter& out) {
     for (Port port = 0; port < ports; ++port) out.varint(0);
   }
   /// Adds what save() gave for one neuron.
   void load(Worker worker, std::uint32_t position, ByteReader& in) const;
+  void add(Worker worker, std::uint32_t position, const StoredSum& sum) const {
+    input_.add_sum(worker, position, input_.now(worker) + sum.ahead, sum.inhibitory, sum.plane, sum.value);
+  }
 
  private:
+  /// A sum for each of a tile's neurons. `cell` says which, and has no value.
+  struct SumRow {
+    StoredSum cell;
+    const double* sums;
+  };
+
+  /// Window by window.
+  void visit_rows(Worker worker, std::uint32_t tile,
+                  const std::function<void(std::span<const SumRow>)>& visit) const;
+
   const InputGeometry& geometry_;
   PendingInput& input_;
   const InputGrid& grid_;

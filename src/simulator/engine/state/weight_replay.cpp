@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
+#include "simulator/engine/state/brief_input.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/learning_rows.hpp"
@@ -19,6 +20,10 @@ namespace {
 
 std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t index) {
   return network.share().first_position(worker) + index;
+}
+
+const Model& model_until(Step step, const Model& model) {
+  return model.origin && step <= model.origin->step ? model.origin->model : model;
 }
 
 /// The weight that the wiring draws for all of the projection's synapses, if that is one number.
@@ -123,8 +128,8 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
 
 void WeightReplay::run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                              bool are_first) {
-  const auto& origin = network.model().origin;
-  const Model& model = origin && past.step <= origin->step ? origin->model : network.model();
+  step_ = past.step;
+  const Model& model = model_until(step_, network.model());
   // All stages have one model, since a branch begins with a whole checkpoint.
   const bool is_first = past.base == nullptr || (past.needed & ~past.stored) == 0;
   ReplaySources sources = is_first ? ReplaySources(model) : std::move(sources_.value());
@@ -136,7 +141,6 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   } else if (!are_first || &model != &network.model()) {
     draw_first_weights(model, network, workers);
   }
-  items_have_factors_ = has_normalization(model);
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
     load_factors(network, workers, past, targets);
   if (is_last) list_room_ = {};
@@ -160,19 +164,28 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   if (!is_last) sources_.emplace(std::move(sources));
 }
 
-void WeightReplay::add_weights_to_items(Network& network, Workers& workers, ItemReader& brief,
-                                        ItemWriter& whole) const {
+void WeightReplay::make_whole(Network& network, Communicator& communicator, Workers& workers,
+                              ItemReader& brief, ItemWriter& whole) const {
+  const Model& model = model_until(step_, network.model());
+  const SumKeys keys = network.model().sum_keys;
+  const bool has_factors = has_normalization(model);
+  const WholeInput input(model, &model == &network.model() ? keys : keys.of_origin(), network, communicator,
+                         workers, brief, step_);
   read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
     Bytes without;
     brief.read(neuron, without);
-    if (items_have_factors_ && !weights.empty())
-      without.resize(without.size() - RoundFactors::stored_bytes(without));
+    if (has_factors && !weights.empty()) without.resize(without.size() - RoundFactors::stored_bytes(without));
     ByteReader in(without);
     read_weight_list(in, {});
     Bytes item;
-    ByteWriter(item).array(weights);
-    ByteWriter(item).raw(in.rest());
+    ByteWriter out(item);
+    out.array(weights);
+    ByteReader past_state(without);
+    take_weights_and_state(model, neuron, past_state);
+    out.raw(in.raw(in.rest().size() - past_state.rest().size()));
+    input.copy(neuron, weights, in, out);
+    out.raw(in.rest());
     whole.add(neuron, item);
   });
 }

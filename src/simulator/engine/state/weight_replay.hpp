@@ -17,11 +17,12 @@ class WeightReplay {
   void run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                  bool are_first);
 
-  /// After the last stage. A brief item is a whole one whose list of weights is empty, with any RoundFactors.
-  void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole) const;
+  /// Collective, after the last stage.
+  void make_whole(Network& network, Communicator& communicator, Workers& workers, ItemReader& brief,
+                  ItemWriter& whole) const;
 
  private:
-  bool items_have_factors_ = false;  // those of the last stage
+  Step step_ = 0;  // of the last stage
   std::optional<ReplaySources> sources_;
   LargeArray<double> list_room_;
 };
