@@ -85,17 +85,48 @@ std::optional<int> first_move(int periods, double move_s, const Seconds& seconds
 }
 
 TEST(Shares, ALastingDifferenceMovesOnceStayingHasCostAsMuch) {
-  const auto seconds = [](int /*period*/, int machine) { return machine == 0 ? 3.0 : 6.0; };
+  const auto seconds = [](int /*period*/, int machine) { return machine == 0 ? 1.5 : 3.0; };
   Shares shares;
-  EXPECT_THAT(first_move(100, 10, seconds, &shares),
+  EXPECT_THAT(first_move(100, 5, seconds, &shares),
               testing::Optional(testing::AllOf(testing::Gt(5), testing::Lt(15))));
   EXPECT_THAT(work_of(shares.at(0)) / work_of(shares.at(1)), DoubleNear(2, 1e-3));
-  EXPECT_EQ(first_move(15, 10, seconds), std::nullopt) << "the rest of the run does not repay it";
+  EXPECT_EQ(first_move(15, 5, seconds), std::nullopt) << "the rest of the run does not repay it";
 }
 
 TEST(Shares, AMachineThatStaysSlowShedsWithinAMinuteHoweverDearTheMove) {
   const auto seconds = [](int /*period*/, int machine) { return machine == 0 ? 4.0 : 8.0; };
   EXPECT_THAT(first_move(1000, 100, seconds), testing::Optional(testing::Le(60 / 8)));
+}
+
+/// The target's network on 64 machines, two of them robbed: a period has 4 s, and less than half is
+/// computing.
+std::optional<int> first_move_of_the_target(int periods, double sending_s) {
+  const Machines machines = machines_of(64, 64);
+  MoveJudge judge(machines, equal_shares(64));
+  std::vector<MoveJudge::Period> ranks(64, {0.5, 35, 1.05, 4, sending_s});
+  ranks[27].compute_s = ranks[32].compute_s = 1.8;
+  for (int period = 1; period <= periods; ++period) {
+    if (judge.note(ranks, periods - period)) return period;
+  }
+  return {};
+}
+
+TEST(Shares, HowLongADifferenceHasLastedGoesByTheClock) {
+  EXPECT_THAT(first_move_of_the_target(1000, 90), testing::Optional(testing::Le(20 / 4)));
+}
+
+TEST(Shares, NoMoveBeginsWhoseWeightsWouldArriveTooLateToRepayIt) {
+  EXPECT_NE(first_move_of_the_target(45, 0), std::nullopt);
+  EXPECT_EQ(first_move_of_the_target(45, 90), std::nullopt);
+}
+
+TEST(Shares, APeriodEndsWithinSecondsHoweverLongAnIntervalTakes) {
+  using namespace std::chrono_literals;
+  EXPECT_TRUE(is_period_over(5s, 40, 100s));
+  EXPECT_TRUE(is_period_over(1s, 1000, 1s));
+  EXPECT_FALSE(is_period_over(1s, 40, 1s));
+  EXPECT_FALSE(is_period_over(1s, 1000, 100s));
+  EXPECT_FALSE(is_period_over(5s, 5, 100s));
 }
 
 TEST(Shares, DearMovesTakeLittleOfTheTimeWhileTheSlownessWanders) {
@@ -230,14 +261,21 @@ TEST(Shares, AnIdleHubGetsNoReturn) {
 }
 
 TEST(LargestShare, FitsTheDiskWhetherOrNotOtherMembersOfTheMachineUseIt) {
-  EXPECT_EQ(most_tenths_in(400, 100, 100), 15);
-  EXPECT_EQ(most_tenths_in(300, 100, 800), 10);
-  EXPECT_EQ(most_tenths_in(3200, 100, 800), 15);
+  EXPECT_EQ(most_percent_in(400, 100, 100), 153);
+  EXPECT_EQ(most_percent_in(300, 100, 800), 100);
+  EXPECT_EQ(most_percent_in(3200, 100, 800), 153);
+}
+
+TEST(LargestShare, UsesTheLittleRoomThatManyMachinesNeedForASlowOnesNeurons) {
+  const double largest = most_percent_in(24e9, 9e9, 9e9) / 100.0;
+  std::vector<Capacity> ranks(64, {1, largest});
+  ranks[27].cost = ranks[32].cost = 3.4;
+  EXPECT_LT(balance(machines_of(64, 64), ranks)[27], 0.4);
 }
 
 TEST(LargestShare, IsNotLimitedByADiskThatStoresNoWeights) {
-  EXPECT_EQ(most_tenths_in(190, 100, 100), 19);
-  EXPECT_EQ(most_tenths_in(0, 0, 0), 19);
+  EXPECT_EQ(most_percent_in(190, 100, 100), 190);
+  EXPECT_EQ(most_percent_in(0, 0, 0), 190);
 }
 
 }  // namespace

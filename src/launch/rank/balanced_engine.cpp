@@ -23,10 +23,6 @@ constexpr std::uint32_t period_goes_on = 1U << 31;
 /// Beside the build, a move takes a save and a load.
 constexpr Duration save_and_load_time = 500ms;
 constexpr double save_and_load_s_per_byte = 1e-8;
-/// So that a slow machine shows within a minute.
-constexpr Duration longest_period = 8s;
-/// A comparison costs about as much as an interval.
-constexpr Step least_intervals_per_period = 250;
 
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
   total.update += part.update;
@@ -218,8 +214,8 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
 Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   const TimePoint now = Clock::now();
   if (!period_) period_ = {now, interval.first - 1, computed()};
-  const bool is_short = interval.last - period_->step < least_intervals_per_period * model().interval_steps;
-  if (is_short || now - period_->time < std::min(move_time_ / 2, longest_period))
+  if (!is_period_over(now - period_->time, (interval.last - period_->step) / model().interval_steps,
+                      move_time_))
     ballot.any |= period_goes_on;
   const Ballot tally = engine_->advance(interval, ballot, record);
   if ((tally.any & period_goes_on) == 0) compare_times(interval.last);
@@ -229,7 +225,7 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
   const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
-                              job_.largest_share};
+                              job_.largest_share, to_seconds(Clock::now() - start.time)};
   const double periods_left = static_cast<double>(model().last_step - step) / (step - start.step);
   if (auto move = judge_->note(gather(communicator_, own), periods_left)) {
     agreed_ = {agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience};

@@ -25,7 +25,7 @@ constexpr double patience_growth = 4;
 constexpr unsigned periods_on_trial = 20;
 
 /// A difference that has lasted so long, and cost this part of the time, is taken to stay ...
-constexpr double lasting_s = 30;
+constexpr double lasting_s = 15;
 constexpr double lasting_loss = 0.15;
 /// ... unless the last move is more recent than so many times its cost. That bounds what wrong guesses take.
 constexpr double rest_between_moves = 10;
@@ -116,6 +116,14 @@ Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::s
   return shares_within(least_time(evened), evened);
 }
 
+bool is_period_over(Duration age, std::uint64_t intervals, Duration move_time) {
+  // So that a slow machine shows within seconds.
+  constexpr std::chrono::seconds longest(4);
+  // A comparison costs at most as much as an interval, and far less than a long one.
+  if (age >= longest) return intervals >= 20;
+  return intervals >= 250 && age >= move_time / 2;
+}
+
 std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, double periods_left) {
   ++periods_;
   std::vector<Capacity> latest;
@@ -131,8 +139,9 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
   const double gain_s = (1 - noise) * (time_s - std::max(0.0, return_gain_s)) - slowest_time(fitted, latest);
   lost_without_return_s_ = std::max(0.0, lost_without_return_s_ + return_gain_s);
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
-  age_s_ += time_s;
-  lasted_s_ = lost_s_ > 0 ? lasted_s_ + time_s : 0;
+  const double wall_s = std::max(time_s, std::ranges::max(ranks, {}, &Period::wall_s).wall_s);
+  age_s_ += wall_s;
+  lasted_s_ = lost_s_ > 0 ? lasted_s_ + wall_s : 0;
   if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
     sums_[rank] = {sums_[rank].cost + latest[rank].cost, latest[rank].largest_share};
@@ -140,10 +149,14 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
 
   const auto is_due = [&](const Shares& shares, double lost_so_far_s, double gain_per_period_s, bool lasts) {
     double move_s = 0;
-    for (Rank rank = 0; rank < ranks.size(); ++rank)
+    double sending_s = 0;
+    for (Rank rank = 0; rank < ranks.size(); ++rank) {
       move_s = std::max(move_s, ranks[rank].move_s * work_of(shares[rank]) / work_of(present_[rank]));
+      sending_s = std::max(sending_s, ranks[rank].sending_s * std::abs(shares[rank] / present_[rank] - 1));
+    }
+    const bool is_repaid = gain_per_period_s * (periods_left - sending_s / wall_s) >= move_s;
     const bool is_rested = !has_moved_ || age_s_ >= rest_between_moves * move_s;
-    return (lost_so_far_s >= move_s || (lasts && is_rested)) && gain_per_period_s * periods_left >= move_s;
+    return (lost_so_far_s >= move_s || (lasts && is_rested)) && gain_per_period_s > 0 && is_repaid;
   };
   if (lost_s_ > 0) {
     Shares better = balance(machines_, sums_, hubs_);

@@ -31,12 +31,16 @@ bool hubs_pay(Machine machines, std::size_t workers_here, Duration barrier, Dura
 /// same. All are 1 unless the machines clearly differ. Only then do `hubs` get time to relay.
 Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::span<const Machine> hubs = {});
 
+/// Whether the ranks should compare their times, so long and so many intervals after they last did.
+bool is_period_over(Duration age, std::uint64_t intervals, Duration move_time);
+
 /// Follows a run's computing times, period by period, and says when to move to other shares.
 ///
 /// Speeds drift, so shares are judged only on a period that came after those they were fitted to. A move is
 /// due once staying has cost as much as moving would, if the rest of the run repays it too. A passing
 /// slowness therefore moves nothing, and a lasting one costs about twice the least that it could. Where moves
-/// are dear, a clear difference moves after half a minute, but such moves take a tenth of the time at most.
+/// are dear, a clear difference moves after a quarter of a minute, but such moves take a tenth of the time at
+/// most.
 ///
 /// A *return* gives a machine that has recovered up to an equal share, or equal machines equal ones. Among
 /// many machines it gains less than their noise, so its gain is counted apart. A small share tells little of
@@ -47,8 +51,10 @@ class MoveJudge {
   /// One rank's part in a period.
   struct Period {
     double compute_s = 0;
-    double move_s = 0;  ///< What it would take this rank to save, build and load its present share.
+    double move_s = 0;  ///< How long this rank would stand to save, build and load its present share.
     double largest_share = 1;
+    double wall_s = 0;
+    double sending_s = 0;  ///< What its present share would take to cross the network before that.
   };
 
   struct Move {

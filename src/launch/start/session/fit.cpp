@@ -68,8 +68,8 @@ double memory_here(const sim::Model& model, const Settings& settings, const Grou
          holders * plan.inherited_bytes;
 }
 
-int most_tenths_by_room(const sim::Model& model, const Settings& settings, const Group& group,
-                        const Path& folder) {
+int most_percent_by_room(const sim::Model& model, const Settings& settings, const Group& group,
+                         const Path& folder) {
   const double of_rank = largest_plan(model, settings, group).weight_bytes;
   const Rank here = group.ranks_here(settings.processes);
   const auto own = group.role == Role::launcher ? static_cast<Rank>(ranks_of(group, settings).size()) : here;
@@ -77,7 +77,7 @@ int most_tenths_by_room(const sim::Model& model, const Settings& settings, const
   if (room < 2 * room_per_weight_byte * here * of_rank)
     room += static_cast<double>(bytes_in(folder / "checkpoints"));
   if (settings.disk_budget) room = std::min(room, static_cast<double>(*settings.disk_budget));
-  return most_tenths_in(room, own * of_rank, here * of_rank);
+  return most_percent_in(room, own * of_rank, here * of_rank);
 }
 
 /// Empty unless the model would fit if its synapses were drawn at each spike.
@@ -136,12 +136,12 @@ void check_budget(const sim::Model& model, const Settings& settings) {
                   size_text(bytes)));
 }
 
-int most_tenths_in(double room, double own_weights, double weights_on_machine) {
-  constexpr double unlimited = 19;
+int most_percent_in(double room, double own_weights, double weights_on_machine) {
+  constexpr double unlimited = 190;
   const bool holds_equal_shares = room >= 2 * own_weights && own_weights > 0;
   return static_cast<int>(
       holds_equal_shares
-          ? std::clamp(10 * room / (room_per_weight_byte * weights_on_machine), 10.0, unlimited)
+          ? std::clamp(100 * room / (room_per_weight_byte * weights_on_machine), 100.0, unlimited)
           : unlimited);
 }
 
@@ -153,16 +153,22 @@ double largest_share(const sim::Model& model, const Settings& settings, const Gr
       most_of_memory * static_cast<double>(usable_memory_bytes()) / group.ranks_here(settings.processes));
   const double others = settings.processes - 1;
   Settings trial = settings;
-  for (int tenths = most_tenths_by_room(model, settings, group, folder); tenths > 10; --tenths) {
-    const double share = tenths / 10.0;
+  const auto fits = [&](double share) {
     trial.engine.shares.assign(settings.processes, (settings.processes - share) / others);
     trial.engine.shares.front() = share;
     try {
-      if (largest_plan(model, trial, group).peak_rss <= allowed) return share;
+      return largest_plan(model, trial, group).peak_rss <= allowed;
     } catch (const InputError&) {  // so large a share passes a limit of the engine
+      return false;
     }
+  };
+  // Among many machines, one percent more on each takes all of a slow one's neurons.
+  int fitting = 100;
+  for (int too_large = most_percent_by_room(model, settings, group, folder) + 1; too_large > fitting + 1;) {
+    const int percent = (fitting + too_large) / 2;
+    (fits(percent / 100.0) ? fitting : too_large) = percent;
   }
-  return 1;
+  return fitting / 100.0;
 }
 
 }  // namespace spikemux::launch

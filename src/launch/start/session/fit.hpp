@@ -18,10 +18,10 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
 /// Throws an InputError if the folder's copy of the edge files alone would break --disk-budget.
 void check_budget(const sim::Model& model, const Settings& settings);
 
-/// The largest share, in tenths of an equal one, whose slices and their copies fit into so many bytes of
+/// The largest share, in percent of an equal one, whose slices and their copies fit into so many bytes of
 /// `room`. Other members on the machine may use the same disk. A disk that is too small even for equal shares
 /// sets no limit.
-int most_tenths_in(double room, double own_weights, double weights_on_machine);
+int most_percent_in(double room, double own_weights, double weights_on_machine);
 
 /// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
 double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
