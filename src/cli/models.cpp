@@ -67,13 +67,17 @@ Json describe_defined(const sim::NeuronModel& model) {
 }
 
 Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
-  Json all =
-      describe(synapse.rule ? sim::SynapseModel(sim::DefinedSynapse(synapse.rule)) : sim::StaticSynapse());
+  Json all = describe(sim::defined_model(synapse.rule));
   for (auto& value : all["parameters"]) value = number(value.get<double>());
   all["weight"] = synapse.weight;
   all["default_weight"] = number(synapse.default_weight);
   all["delay"] = synapse.delay;
   all["post_ports"] = synapse.post_ports;
+  all["vt_ports"] = synapse.vt_ports;
+  all["is_static"] = !synapse.rule;
+  all["in_trace"] = Json::array();
+  for (std::size_t i = 0; synapse.rule && i < synapse.rule->kept_in_trace.size(); ++i)
+    all["in_trace"].push_back(synapse.rule->parameters[synapse.rule->kept_in_trace[i]].name);
   all["unread"] = Json::object();
   for (const auto& [name, value] : synapse.unread) all["unread"][name] = number(value);
   return all;

@@ -115,9 +115,16 @@ TEST(Nestml, ACopyOfABuiltInRuleLearnsAsThatDoes) {
 
 TEST(Nestml, RulesHaveTheReferencesBitsOnEveryLayoutAndVectorWidth) {
   const std::string decaying = edited(nestml_text("pair"), "after += 1", "after += 1\n        before = 0");
-  for (const std::string& type :
-       {rule(nestml_text("tagged"), "tau_x = 1"), rule(decaying, "mu_minus = 0.3")}) {
-    const Model model = model_from(learning_network(type), 300);
+  const std::string nearest = edited(nestml_text("tagged"), "y_slow += 0.5", "y_slow = 0.5");
+  const std::string rewarded =
+      learning_network(rule(nestml_text("rewarded")) + "\nvolume_transmitter = 'v'") +
+      population("v", 1, "volume_transmitter", "") + projection("n", "v", "");
+  const std::string pools = "[[synapse_type]]\nname = 'p'\n" + rule(nestml_text("pools")) + "\n" +
+                            projection("n", "n", "synapse_type = 'p'\nweight = 'normal(0, 300)'");
+  for (const std::string& network : {learning_network(rule(nestml_text("tagged"), "tau_x = 1")),
+                                     learning_network(rule(decaying, "mu_minus = 0.3")),
+                                     learning_network(rule(nearest)) + pools, rewarded}) {
+    const Model model = model_from(network, 300);
     const Outcome reference = reference_outcome(model);
     for_every_vector_target([&] { EXPECT_EQ(simulate(model, {}), reference); });
     EXPECT_EQ(Trial(model).run_to(1213, {2, 3, 2}, 30).run_to(model.last_step, {3, 1, 1}).outcome, reference);
@@ -130,6 +137,14 @@ TEST(Nestml, AWeightThatChangesItsSignStopsTheRun) {
   const auto fails = ThrowsMessage<InputError>(HasSubstr("if a weight changes its sign"));
   EXPECT_THAT([&] { simulate(model, {}); }, fails);
   EXPECT_THAT([&] { reference_outcome(model); }, fails);
+
+  const Model releases = model_from("[[synapse_type]]\nname = 'p'\n" +
+                                        rule(edited(nestml_text("pools"), "pool -=", "pool -= ln(-1) *")) +
+                                        "\n" + population("n", 1, "iaf_psc_exp", "I_e = 1000") +
+                                        projection("n", "n", "synapse_type = 'p'\ndelay = 5"),
+                                    7);
+  EXPECT_THAT([&] { simulate(releases, {}); }, fails);
+  EXPECT_THAT([&] { reference_outcome(releases); }, fails);
 }
 
 TEST(Nestml, ATargetKeepsOneTimeConstantForItsTrace) {
@@ -144,6 +159,8 @@ TEST(Nestml, ATargetKeepsOneTimeConstantForItsTrace) {
   EXPECT_THAT([&] { check("model = 'stdp_synapse'", ""); },
               ThrowsMessage<InputError>(HasSubstr("needs a tau_minus of 25 ms")));
   check("model = 'stdp_synapse'", ", tau_minus = 25");
+  EXPECT_THAT([&] { check(rule(edited(nestml_text("tagged"), "y_slow += 0.5", "y_slow = 0.5")), ""); },
+              ThrowsMessage<InputError>(HasSubstr("another sets that trace")));
 }
 
 }  // namespace

@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <limits>
+#include <utility>
 
 #include "nestml/texts.hpp"
 #include "spikemux/errors.hpp"
@@ -106,6 +108,100 @@ synapse old:
       nullptr);
 }
 
+TEST(NestmlSynapse, ATargetsBlockReadsItsTraceWithoutThisSpike) {
+  const DefinedSynapse synapse =
+      define(edited(nestml_text("tagged"), "y_slow += 0.5", "y_slow = 0.5\n        w += x * y_slow"));
+  EXPECT_EQ(synapse.state().slow_target, Counting::nearest);
+  Learned learned = {1};
+  synapse.at_target_spike(learned, {.source_trace = 2, .slow_target_trace = 0.25});
+  EXPECT_EQ(learned.weight, 1.25);
+}
+
+std::string with_update(const std::string& equations, const std::string& update) {
+  std::string text = nestml_text("rewarded");
+  const std::size_t first = text.find("        w += eta"), end = text.find("\n    onReceive(rewards)");
+  return edited(text.replace(first, end - first, update), "    equations:\n", "    equations:\n" + equations);
+}
+
+TEST(NestmlSynapse, AModulatorIsReadFromAnIntegralOrAnEquation) {
+  const std::string equations = R"(        w' = eta * mark * (reward - idle) / 1 ms
+        mark' = -mark / tau_mark
+        reward' = -reward / tau_reward
+)";
+  for (const std::string& text :
+       {nestml_text("rewarded"), with_update(equations, "        integrate_odes()\n")}) {
+    EXPECT_EQ(describe(text).vt_ports, std::vector<std::string>{"rewards"});
+    EXPECT_EQ(describe(text).post_ports, std::vector<std::string>{"post_spikes"});
+    const DeclaredModulator found = define(text).state().modulator.value();
+    EXPECT_NEAR(found.tau_ms, 30, 1e-13);
+    EXPECT_NEAR(found.own_tau_ms, 80, 1e-13);
+    EXPECT_NEAR(found.gain, 0.05, 1e-16);
+    EXPECT_NEAR(found.baseline, 0.01, 1e-16);
+    EXPECT_EQ(found.increment, 0.5);
+  }
+  const WeightRange range = define(nestml_text("rewarded")).state().modulator.value().range;
+  EXPECT_EQ(std::pair(range.low, range.high), std::pair(1.0, 40.0));
+}
+
+TEST(NestmlSynapse, AnyOtherUseOfAModulatorIsRefused) {
+  const std::string not_the_integral = "the weight may change only by mark * (a * reward - b)";
+  const std::tuple<const char*, const char*, std::string> cases[] = {
+      {"(1 - exp(-timestep() / tau_both))", "(1 - exp(-timestep() / tau_mark))", not_the_integral},
+      {"(1 - exp(-timestep() / tau_both))", "timestep() / 1 ms", not_the_integral},
+      {"(1 - exp(", "(2 - exp(", not_the_integral},
+      {"mark * reward *", "mark * reward * w *", not_the_integral},
+      {"mark * reward *", "mark * reward * reward *", not_the_integral},
+      {"    update:\n", "    update:\n        w = max(2.0, w)\n", not_the_integral},
+      {"reward += 0.5", "reward = 0.5", "a spike may only add to 'reward'"},
+      {"mark *= exp", "mark += exp", "may only let 'mark' decay"},
+      {"mark -= 0.8 * y", "w -= 0.8 * y", "not the weight itself"},
+      {"mark -= 0.8 * y", "mark -= reward", "neither 'reward' nor the weight"},
+      {"mark += x * (2 - mark)", "mark += x + 1", "only if it fades with a trace of the source"},
+      {"mark += x * (2 - mark)", "mark += x * y", "cannot read a trace of the target"},
+  };
+  for (const auto& [old, now, message] : cases) {
+    const std::string text = edited(nestml_text("rewarded"), old, now);
+    EXPECT_THAT([&] { define(text); }, ThrowsMessage<InputError>(HasSubstr(message))) << now;
+  }
+}
+
+std::vector<double> releases_of(const std::string& text) {
+  const DefinedRelease synapse(describe(text).rule);
+  SourceTrace trace = synapse.initial_trace();
+  const double* decays = nullptr;
+  std::vector<double> releases;
+  for (const Step step : {400, 400, 1300}) {
+    releases.push_back(DefinedRelease::TraceRule(synapse, 0.1)
+                           .advance(std::exchange(trace.last_step, step), step, decays, trace));
+  }
+  return releases;
+}
+
+TEST(NestmlSynapse, ShortTermPlasticityIsWrittenWithTimesOrWithEquations) {
+  const std::vector<double> with_times = releases_of(nestml_text("pools"));
+  const double share = 0.3 + 0.7 * 0.1 * std::exp(-1), pool = 1 - 0.2 * std::exp(-40.0 / 90);
+  EXPECT_NEAR(with_times[0], share * pool, 1e-15);
+  EXPECT_NEAR(with_times[1], (0.3 + 0.7 * share) * pool * (1 - share), 1e-15);
+
+  std::string text = nestml_text("pools");
+  const std::size_t first = text.find("        pool = 1 +");
+  text.erase(first, text.find("        share +=") - first);
+  text += "    equations:\n        pool' = (1 - pool) / tau_refill\n        share' = -share / tau_share\n";
+  EXPECT_THAT(releases_of(text), testing::Pointwise(testing::DoubleNear(1e-15), with_times));
+
+  const std::tuple<const char*, const char*, const char*> cases[] = {
+      {"w * share * pool", "w + share", "must be a multiple of 'w'"},
+      {"last = t", "last = w * 1 ms", "'last' is kept once for a source"},
+      {"last = t", "last = t\n        w *= share", "a weight that learns must be passed on as it is"},
+      {"pre_spikes <- spike", "pre_spikes <- spike\n        post <- spike",
+       "the time 't' cannot be read here"},
+  };
+  for (const auto& [old, now, message] : cases) {
+    const std::string wrong = edited(nestml_text("pools"), old, now);
+    EXPECT_THAT([&] { describe(wrong); }, ThrowsMessage<InputError>(HasSubstr(message))) << now;
+  }
+}
+
 TEST(NestmlSynapse, WhatIsNotSupportedIsRefusedByNameAndPlace) {
   const std::tuple<const char*, const char*, const char*> cases[] = {
       {"y = 2", "y = 2\n        w -= 0.1", "m.nestml:35:15: a change at each spike of the target"},
@@ -114,17 +210,18 @@ TEST(NestmlSynapse, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"y = 2", "y = tag", "may keep one variable, which is 'tag'; 'y' is one more"},
       {"y = 2", "y = t / tau_y", "the time 't' cannot be read here"},
       {"y = 2", "y = random_normal(0, 1)", "random_normal() is not supported"},
-      {"y_slow += 0.5", "y_slow += 0.5\n        w += x * y_slow",
-       "38:9: 'y_slow' is read after this change, which NESTML would not count"},
       {"y real = 0", "y real = 1", "a target's trace must begin at 0"},
       {"max(0.0, w - rate)", "max(-1, w - rate)", "weights that change their sign, from -1 to 60"},
-      {"emit_spike(w)", "emit_spike(w * tag)", "short-term plasticity is not"},
+      {"emit_spike(w)", "emit_spike(w * tag)", "a weight that learns must be passed on as it is"},
       {"emit_spike(w)", "if tag > 0:\n            emit_spike(w)", "must pass on each spike once"},
-      {"emit_spike(w)", "emit_spike(w)\n        w += 1", "must not change after it has been passed on"},
-      {"-x / tau_x", "(1 - x) / tau_x", "only the decay of a trace"},
-      {"integrate_odes()", "integrate_odes(x)", "only integrate_odes() of all variables"},
-      {"post_spikes <- spike", "post_spikes <- spike\n        reward <- spike",
-       "a third factor, such as the port 'reward'"},
+      {"emit_spike(w)", "emit_spike(w)\n        w += 1", "must not change afterwards"},
+      {"-x / tau_x", "(1 - x) / tau_x", "in a learning rule, 'x' must decay to 0"},
+      {"-x / tau_x", "-x * y / tau_x", "only a decay"},
+      {"-x / tau_x", "-x / tau_x\n        w' = -w / tau_x", "between spikes only with a modulator's port"},
+      {"post_spikes <- spike", "post_spikes real <- continuous",
+       "a third factor is supported only as spikes"},
+      {"integrate_odes()", "integrate_odes(x)", "the update block must integrate 'burst' once"},
+      {"post_spikes <- spike", "post_spikes <- spike\n        reward <- spike", "'reward' is one more"},
       {"15 ms", "-1 ms", "6:9: the parameters break the condition on tau_x"},
       {"25 ms", "-1 ms", "'y' needs a time constant above 0"},
   };

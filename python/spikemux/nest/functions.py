@@ -12,7 +12,7 @@ import numpy as np
 from ..interrupts import handlers_put_off
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST
-from ..nest_rules.synapses import has_transmitter, is_learning
+from ..nest_rules.synapses import is_learning
 from . import random, spatial, spatial_distributions
 from .attributes import all_attributes, get_attribute, set_attributes
 from .backends import default_options, foreign_keys
@@ -137,7 +137,7 @@ def _take_nodes(model: NestModel, params: Any) -> Any:
     if model.rules.role != "synapse" or not isinstance(params, Mapping):
         return params
     others, in_file = dict(params), model.as_synapse.model
-    if has_transmitter(in_file) and "volume_transmitter" in others:
+    if model.as_synapse.is_modulated and "volume_transmitter" in others:
         node = _one_node(others.pop("volume_transmitter"), "volume_transmitter")
         if current().settings.step > 0 and model.transmitter not in (None, node):
             raise unsupported(f"another volume_transmitter for {model.name} after Simulate")

@@ -1,16 +1,19 @@
 """The state of a connection, from the trace that the program keeps of its source: see SourceTrace."""
 
 from collections.abc import Callable
+from operator import itemgetter
 from typing import Any
 
 from numpy.typing import NDArray
+
+from ..nest_rules.synapses import SynapseRules
 
 Reading = Callable[[NDArray[Any]], Any]
 
 _STDP: dict[str, Reading] = {"Kplus": lambda trace: trace["first"]}
 
 # By the model's name in a model file. Each holds once the source has fired.
-STATE_FROM_TRACE: dict[str, dict[str, Reading]] = {
+_BUILT_IN: dict[str, dict[str, Reading]] = {
     "stdp_synapse": _STDP,
     "stdp_synapse_hom": _STDP,
     "stdp_pl_synapse_hom": _STDP,
@@ -24,3 +27,10 @@ STATE_FROM_TRACE: dict[str, dict[str, Reading]] = {
         "y": lambda trace: trace["third"] + trace["first"] * trace["second"],
     },
 }
+
+
+def state_from_trace(rules: SynapseRules) -> dict[str, Reading]:
+    if rules.values.definition is None:
+        return _BUILT_IN.get(rules.model, {})
+    members = map(itemgetter, ("first", "second", "third"))
+    return dict(zip(rules.values.definition.description["in_trace"], members, strict=False))

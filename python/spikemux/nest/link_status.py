@@ -14,7 +14,7 @@ from .catalog import OTHER_SYNAPSE_KEYS
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
 from .learned import whole_of
-from .link_state import STATE_FROM_TRACE, Reading
+from .link_state import Reading, state_from_trace
 from .links import Link
 from .nodes import Ids
 from .parameters import Parameter
@@ -43,7 +43,7 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
 def _readings(kernel: Kernel, link: Link) -> dict[str, Reading]:
     """For the keys of its state that the program can be asked for."""
     is_in_run = kernel.learned is not None and link.joins_neurons and kernel.settings.step > 0
-    return STATE_FROM_TRACE.get(link.rules.model, {}) if is_in_run else {}
+    return state_from_trace(link.rules) if is_in_run else {}
 
 
 def _is_live(kernel: Kernel, link: Link) -> bool:

@@ -50,11 +50,9 @@ def _synapses_of(pair: Mapping[str, Any]) -> Mapping[str, Any]:
 
 def _check_synapse(name: str, found: Table, ports: Mapping[str, Any], options: Mapping[str, Any]) -> None:
     """The program reads these roles from the model, so the options must say the same."""
-    if ports.get("vt_ports"):
-        raise UnsupportedError(f"the vt_ports of {name} are not supported")
     given = {
         "weight": options.get("weight_variable", {}).get(name, found["weight"]),
-        "post_ports": list(ports.get("post_ports") or []),
+        **{key: list(ports.get(key) or []) for key in ("post_ports", "vt_ports")},
     }
     for key, value in given.items():
         if value != found[key]:

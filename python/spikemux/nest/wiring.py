@@ -9,7 +9,7 @@ import numpy as np
 
 from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
-from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, has_transmitter, parameter_sets
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, parameter_sets
 from ..toml_text import COMMENT
 from .bundles import Bundle, bundles_of
 from .catalog import NestModel
@@ -151,7 +151,7 @@ def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], .
 
 
 def _transmitter_keys(link: Link) -> Table:
-    if not has_transmitter(link.rules.model):
+    if not link.rules.is_modulated:
         return {}
     if link.synapse.transmitter is None:
         raise NESTError(f"{link.synapse.name} needs a volume_transmitter among its defaults ({link.line})")

@@ -57,6 +57,11 @@ class SynapseRules:
     def in_file(self) -> str | Definition:
         return self.values.definition or self.model
 
+    @property
+    def is_modulated(self) -> bool:
+        definition = self.values.definition
+        return bool(definition.description["vt_ports"]) if definition else has_transmitter(self.model)
+
 
 @cache
 def synapse_rules() -> dict[str, SynapseRules]:
@@ -82,7 +87,7 @@ def synapse_rules() -> dict[str, SynapseRules]:
 
 
 def defined_synapse(definition: Definition) -> SynapseRules:
-    """One whose weight never changes is a static_synapse."""
+    """One that always passes on its first weight is a static_synapse."""
     found = definition.description
     unread = {key: float(value) for key, value in found["unread"].items()}
     delay = unread.pop(found["delay"], 1.0)
@@ -90,7 +95,7 @@ def defined_synapse(definition: Definition) -> SynapseRules:
     carried = {"weight": float(found["default_weight"]), "delay": delay, "receptor_type": 0, **parameters}
     harmless = {key: value for key, value in unread.items() if key not in carried}
     values = ValueRules("synapse", carried, harmless, _FIXED, _REPORTED, (*parameters, *harmless), definition)
-    name = f"{definition['name']} in NESTML" if found["learns"] else "static_synapse"
+    name = "static_synapse" if found["is_static"] else f"{definition['name']} in NESTML"
     return SynapseRules(name, tuple(parameters), (), values, tuple(found["state"]))
 
 

@@ -169,20 +169,43 @@ bool surely_valid(const Population& population) {
   });
 }
 
+bool has_defined_rules(const Model& model) {
+  return std::ranges::any_of(model.synapse_types,
+                             [](const SynapseTypeSpec& type) { return as_defined(type.model) != nullptr; });
+}
+
+bool learns_onto(const Model& model, const Projection& projection, const Population& population) {
+  return learns(model.synapse_types[projection.type]) &&
+         overlap(projection.targets, population.neurons) > 0 &&
+         (projection.rule != Rule::from_file ||
+          projection.given_onto.contains(find_population(model.populations, population.neurons.first)));
+}
+
+Counting slow_counting(const Model& model, const Population& population) {
+  std::optional<Counting> wanted;
+  for (const Projection& each : model.projections) {
+    const SynapseTypeSpec& type = model.synapse_types[each.type];
+    if (!reads_slow_trace(type) || !learns_onto(model, each, population)) continue;
+    const Counting counting = declared_state(type).value().slow_target;
+    if (std::exchange(wanted, counting).value_or(counting) == counting) continue;
+    throw InputError(
+        fmt::format("{}: one rule onto population '{}' adds each spike to its slow trace, and another sets "
+                    "that trace, but only one way is supported",
+                    each.origin, population.name));
+  }
+  return wanted.value_or(Counting::all);
+}
+
 /// A rule in NESTML has its own time constant for the target's trace, of which a neuron keeps only one.
 std::optional<double> tau_of_defined_rules(const Model& model, const Population& population, bool is_slow) {
-  const auto is_defined = [](const SynapseTypeSpec& type) { return as_defined(type.model) != nullptr; };
-  if (std::ranges::none_of(model.synapse_types, is_defined)) return {};
+  if (!has_defined_rules(model)) return {};
   const NeuronParameter& parameter = is_slow ? Common::tau_minus_triplet : Common::tau_minus;
-  const std::size_t position = find_population(model.populations, population.neurons.first);
   std::optional<double> wanted;
   bool has_built_in = false;
   for (const Projection& each : model.projections) {
     const SynapseTypeSpec& type = model.synapse_types[each.type];
-    if (!learns(type) || overlap(each.targets, population.neurons) == 0 ||
-        (each.rule == Rule::from_file && !each.given_onto.contains(position)))
-      continue;
-    const DefinedSynapse* rule = as_defined(type.model);
+    if (!learns_onto(model, each, population)) continue;
+    const DefinedModel* rule = as_defined(type.model);
     has_built_in |= rule == nullptr && (!is_slow || reads_slow_trace(type));
     if (rule == nullptr) continue;
     const std::optional<double> tau = is_slow ? rule->compiled.tau_minus_triplet : rule->compiled.tau_minus;
@@ -266,9 +289,22 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
   return exponents;
 }
 
+std::vector<Counting> slow_countings(const Model& model, std::span<const SourceId> neurons) {
+  std::vector<Counting> countings(neurons.size(), Counting::all);
+  if (!has_defined_rules(model)) return countings;
+  std::vector<std::optional<Counting>> by_population(model.populations.size());
+  for (std::size_t i = 0; i < neurons.size(); ++i) {
+    const std::size_t position = find_population(model.populations, neurons[i]);
+    std::optional<Counting>& counting = by_population[position];
+    countings[i] = counting ? *counting : counting.emplace(slow_counting(model, model.populations[position]));
+  }
+  return countings;
+}
+
 void check_neurons(const Model& model) {
   for (const Population& population : model.populations) {
     for (const bool is_slow : {false, true}) tau_of_defined_rules(model, population, is_slow);
+    if (has_defined_rules(model)) slow_counting(model, population);
     if (surely_valid(population)) continue;
     for_batches_of(population.neurons, [&](std::span<const SourceId> neurons) {
       checked_parameters(model, population, neurons);

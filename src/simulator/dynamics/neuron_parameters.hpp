@@ -27,6 +27,8 @@ enum class TraceUse { reading, adding, slow };
 /// The exponent of tau_minus, or of tau_minus_triplet, for neurons of any populations.
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons,
                                     TraceUse use = TraceUse::reading);
+/// How their slow traces count.
+std::vector<Counting> slow_countings(const Model& model, std::span<const SourceId> neurons);
 
 /// Before a run begins. Throws the InputError that some NeuronGroup of this model would, and that of
 /// check_fine_thresholds(), which does not bind a stored run.

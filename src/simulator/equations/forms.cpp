@@ -79,6 +79,10 @@ std::optional<ExponentialSum> combined(Graph& graph, Op op, ExponentialSum a, co
     case Op::exp:
       if (a.size() != 1 || !a.contains(zero) || a.at(zero).size() != 2) return {};
       return ExponentialSum{{a.at(zero)[1], {graph.apply(Op::exp, a.at(zero)[0])}}};
+    case Op::expm1: {
+      const std::optional<ExponentialSum> power = combined(graph, Op::exp, a, b);
+      return power ? combined(graph, Op::add, *power, minus_one) : std::nullopt;
+    }
     default:
       return {};
   }

@@ -8,7 +8,8 @@
 namespace spikemux::sim {
 
 /// Each program takes a Learned's two values and then the traces that its handler sees, in their order. It
-/// gives the new Learned.
+/// gives the new Learned. For short-term plasticity, at_source_spike takes a SourceTrace's three values and
+/// the steps of the last spike and of this one. It gives the new values and the release.
 struct RuleEquations {
   equations::Program at_target_spike;
   equations::Program at_source_spike;

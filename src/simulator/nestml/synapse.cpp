@@ -9,7 +9,8 @@
 #include "simulator/equations/compile.hpp"
 #include "simulator/equations/forms.hpp"
 #include "simulator/equations/rule_equations.hpp"
-#include "simulator/nestml/synapse_handlers.hpp"
+#include "simulator/nestml/modulator.hpp"
+#include "simulator/nestml/release.hpp"
 
 namespace spikemux::sim::nestml {
 namespace {
@@ -97,7 +98,12 @@ class Rule final : public RuleDefinition {
     for (Node* leaf : {&own_, &source_, &second_source_, &target_, &slow_target_})
       *leaf = all_.graph.leaf(Level::state);
     sort_variables();
+    for (const SynapseVariable& each : all_.variables) {
+      if (all_.graph.depends_on(each.at_source, {&all_.time, 1}))
+        refuse(all_.at_source, "a learning rule cannot read the time 't'");
+    }
     place_traces();
+    if (level_) check_modulated();
     write_handlers();
   }
 
@@ -109,16 +115,10 @@ class Rule final : public RuleDefinition {
   /// The rule with numbers in place of its parameters.
   class Specialized {
    public:
-    Specialized(const Rule& rule, std::span<const double> values) : rule_(rule), graph_(rule.all_.graph) {
-      for (std::size_t i = 0; i < values.size(); ++i)
-        numbers_[rule.all_.parameter_leaves[i]] = graph_.number(values[i]);
-    }
+    Specialized(const Rule& rule, std::span<const double> values)
+        : rule_(rule), numbers_(rule.all_, values), graph_(numbers_.graph) {}
 
     CompiledRule compile() {
-      for (const Invariant& each : rule_.all_.invariants) {
-        if (number(each.holds) == 0)
-          refuse(each.place, "the parameters break the condition on {}", each.name);
-      }
       CompiledRule made;
       // Without a trace to pair with, the shortest horizon will do.
       made.state.source = rule_.paired_ ? declared(*rule_.paired_) : DeclaredTrace{0.1};
@@ -127,15 +127,23 @@ class Rule final : public RuleDefinition {
         made.tau_minus = of_target(*rule_.read_at_source_);
         made.state.target = rule_.read_at_source_->counting;
       }
-      if (rule_.read_at_target_) made.tau_minus_triplet = of_target(*rule_.read_at_target_);
+      if (rule_.read_at_target_) {
+        made.tau_minus_triplet = of_target(*rule_.read_at_target_);
+        made.state.slow_target = rule_.read_at_target_->counting;
+      }
       made.state.has_slow_target = rule_.read_at_target_.has_value();
       made.state.reads_has_paired = false;
       if (rule_.kept_) made.state.own = number(rule_.kept_->initial);
 
-      const std::vector<Node> at_target = graph_.substitute(rule_.at_target_, numbers_);
-      std::vector<Node> at_source = graph_.substitute(rule_.at_source_, numbers_);
+      const std::vector<Node> at_target = numbers_.put(rule_.at_target_);
+      std::vector<Node> at_source = numbers_.put(rule_.at_source_);
       check_unpaired_spikes(at_target);
-      made.range = range_of({at_source[0], at_target[0]});
+      if (rule_.level_) {
+        if (at_target_without_trace(at_target)[1] != rule_.own_) refuse_unpaired_change();
+        made.state.modulator = as_modulator(rule_.all_, *rule_.kept_, *rule_.level_, numbers_);
+      }
+      made.range =
+          rule_.level_ ? range_of(made.state.modulator->range) : range_of({at_source[0], at_target[0]});
       at_source[0] = guarded(at_source[0], made.range.low < 0);
       const Node weight = rule_.all_.variables[0].leaf;
       made.equations = std::make_shared<RuleEquations>(RuleEquations{
@@ -148,7 +156,7 @@ class Rule final : public RuleDefinition {
     }
 
    private:
-    double number(Node node) { return graph_.constant(graph_.substitute({&node, 1}, numbers_)[0]).value(); }
+    double number(Node node) { return numbers_.number(node); }
 
     DeclaredTrace declared(const Trace& trace) {
       const SynapseVariable& variable = trace.variable;
@@ -178,7 +186,7 @@ class Rule final : public RuleDefinition {
     /// One call stands for all of a target's spikes that come when the source's trace is 0. So a second call
     /// must change nothing.
     void check_unpaired_spikes(const std::vector<Node>& at_target) {
-      const std::vector<Node> unpaired = graph_.substitute(at_target, {{rule_.source_, zero}});
+      const std::vector<Node> unpaired = at_target_without_trace(at_target);
       const std::array leaves = {rule_.all_.variables[0].leaf, rule_.own_};
       bool repeats = false;
       for (std::size_t i = 0; i < leaves.size(); ++i) {
@@ -193,11 +201,21 @@ class Rule final : public RuleDefinition {
         repeats |= graph_.depends_on(unpaired[i], {&rule_.slow_target_, 1});
         repeats |= i == 0 ? numbers > 0 && graph_.depends_on(unpaired[i], {&rule_.own_, 1}) : numbers > 1;
       }
-      if (repeats) {
-        refuse(
-            rule_.all_.at_target,
-            "a change at each spike of the target is supported only if it fades with a trace of the source");
-      }
+      if (repeats) refuse_unpaired_change();
+    }
+
+    std::vector<Node> at_target_without_trace(const std::vector<Node>& at_target) {
+      return graph_.substitute(at_target, {{rule_.source_, zero}});
+    }
+
+    [[noreturn]] void refuse_unpaired_change() const {
+      refuse(rule_.all_.at_target,
+             "a change at each spike of the target is supported only if it fades with a trace of the source");
+    }
+
+    WeightRange range_of(WeightRange held) {
+      const Node above = graph_.apply(Op::max, graph_.number(held.low), rule_.all_.variables[0].leaf);
+      return range_of({graph_.apply(Op::min, graph_.number(held.high), above)});
     }
 
     /// The outermost numbers at which the handlers hold the weight, from below and from above.
@@ -232,8 +250,8 @@ class Rule final : public RuleDefinition {
     }
 
     const Rule& rule_;
-    Graph graph_;
-    equations::Substitution numbers_;
+    SynapseHandlers::WithNumbers numbers_;
+    Graph& graph_;
   };
 
   void fix_parameters_of(std::initializer_list<Node> nodes) {
@@ -243,22 +261,54 @@ class Rule final : public RuleDefinition {
     }
   }
 
+  void keep(const SynapseVariable& variable) {
+    if (kept_) {
+      refuse(variable.place,
+             "beside its weight and its neurons' traces, a synapse may keep one variable, which is "
+             "'{}'; '{}' is one more",
+             kept_->name, variable.name);
+    }
+    kept_ = variable;
+    fix_parameters_of({variable.decay});
+  }
+
+  /// See DeclaredModulator.
+  void check_modulated() {
+    const Place place = all_.drift.value().place;
+    const SynapseVariable& level = level_.value();
+    if (!kept_) refuse(place, "the modulator must act on the weight through an eligibility trace");
+    if (!all_.variables[0].is_constant())
+      refuse(place, "with a modulator, a spike may change the eligibility trace, but not the weight itself");
+    if (read_at_target_)
+      refuse(all_.at_target, "with a modulator, a spike of the target cannot read a trace of the target");
+    const std::array leaves = {level.leaf, all_.variables[0].leaf};
+    if (level.at_target != level.leaf || all_.graph.depends_on(at_target_[1], leaves) ||
+        all_.graph.depends_on(at_source_[1], leaves))
+      refuse(level.place,
+             "with a modulator, the spikes of source and target can use neither '{}' nor the weight",
+             level.name);
+  }
+
+  /// A modulator lets it decay itself.
+  bool kept_decays() const { return kept_ && kept_->decay != zero && !level_; }
+
   void sort_variables() {
     for (const SynapseVariable& each : std::span(all_.variables).subspan(1)) {
-      if (each.is_constant()) {
+      if (each.drive != zero) refuse(each.place, "in a learning rule, '{}' must decay to 0", each.name);
+      const bool moves_weight = all_.drift && all_.graph.depends_on(all_.drift->node, {&each.leaf, 1});
+      if (each.is_constant() && !moves_weight) {
         values_[each.leaf] = each.initial;
+      } else if (each.at_modulator != each.leaf) {
+        level_ = each;
+        fix_parameters_of({each.decay});
+      } else if (moves_weight) {
+        keep(each);
       } else if (const auto trace = as_trace(all_.graph, each, each.at_source, each.at_target)) {
         of_source_.push_back(*trace);
       } else if (const auto other = as_trace(all_.graph, each, each.at_target, each.at_source)) {
         of_target_.push_back(*other);
-      } else if (kept_) {
-        refuse(each.place,
-               "beside its weight and its neurons' traces, a synapse may keep one variable, which is "
-               "'{}'; '{}' is one more",
-               kept_->name, each.name);
       } else {
-        kept_ = each;
-        fix_parameters_of({each.decay});
+        keep(each);
       }
     }
     const SynapseVariable& weight = all_.variables[0];
@@ -279,7 +329,7 @@ class Rule final : public RuleDefinition {
   void place_traces() {
     // A kept variable is stored as it was at the source's last spike, whose trace then tells how far it has
     // fallen.
-    if (kept_ && kept_->decay != zero) {
+    if (kept_decays()) {
       paired_ = {*kept_, one, Counting::nearest};
       paired_->variable.initial = one;
       paired_->variable.leaf = all_.graph.leaf(Level::state);
@@ -297,9 +347,6 @@ class Rule final : public RuleDefinition {
       if (is_read(each, at_source_))
         take_place(read_at_source_, each, "at a source's spike, one trace of the target can be read");
       if (!is_read(each, at_target_)) continue;
-      if (each.counting == Counting::nearest)
-        refuse(each.variable.place,
-               "at its own spike, a target's trace can be read only if each spike adds to it");
       take_place(read_at_target_, each, "at its own spike, one trace of the target can be read");
     }
   }
@@ -311,7 +358,7 @@ class Rule final : public RuleDefinition {
       if (trace) values[trace->variable.leaf] = graph.multiply(trace->jump, input);
       return values;
     };
-    const bool decays = kept_ && kept_->decay != zero;
+    const bool decays = kept_decays();
     if (kept_) values_[kept_->leaf] = decays ? graph.multiply(own_, source_) : own_;
     if (decays) {
       const std::optional<equations::Affine> form = as_affine(graph, at_target_[1], {&kept_->leaf, 1});
@@ -333,6 +380,7 @@ class Rule final : public RuleDefinition {
   std::optional<Trace> paired_, unpaired_;                ///< RuleState::source and second_source.
   std::optional<Trace> read_at_source_, read_at_target_;  ///< Of the target.
   std::optional<SynapseVariable> kept_;                   ///< Learned::own.
+  std::optional<SynapseVariable> level_;                  ///< Of a modulator.
   equations::Substitution values_;                        ///< Of the variables, by the inputs.
   std::vector<Node> at_source_, at_target_;               ///< The new Learned.
 };
@@ -348,8 +396,11 @@ SynapseDescription define_synapse(const Source& source, double step_ms) {
     const Definition model = parse(source.text, source.name);
     SynapseHandlers handlers = work_out_handlers(model, step_ms);
     SynapseDescription description = handlers.description;
-    if (!handlers.variables[0].is_constant())
+    if (const SynapseVariable& weight = handlers.variables[0]; !weight.is_constant() || handlers.drift) {
       description.rule = std::make_shared<Rule>(source.file, model, std::move(handlers));
+    } else if (handlers.emitted != weight.leaf) {
+      description.rule = define_release(source.file, model, std::move(handlers), step_ms);
+    }
     return description;
   });
 }

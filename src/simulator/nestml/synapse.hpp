@@ -8,10 +8,11 @@ namespace spikemux::sim::nestml {
 
 /// With what a script needs to know of its names.
 struct SynapseDescription {
-  std::shared_ptr<const RuleDefinition> rule;  ///< Null if the weight never changes.
+  std::shared_ptr<const RuleDefinition> rule;  ///< Null if it always passes on its first weight.
   std::string weight;                          ///< The variable's name.
   double default_weight = 1;
   std::vector<std::string> post_ports;
+  std::vector<std::string> vt_ports;  ///< That of a modulator.
   /// The parameters that no equation reads, with their defaults. One of them may stand for the delay.
   std::vector<std::pair<std::string, double>> unread;
   std::string delay;  ///< That one, if the model says so.

@@ -8,16 +8,21 @@
 namespace spikemux::sim::nestml {
 
 struct SynapseVariable {
-  bool is_constant() const { return decay == zero && at_source == leaf && at_target == leaf; }
+  bool is_constant() const {
+    return decay == zero && drive == zero && at_source == leaf && at_target == leaf && at_modulator == leaf;
+  }
 
   Place place;
   std::string name;
   Node leaf = zero;
   Node initial = zero;
-  Node decay = zero;  ///< Per ms, between spikes.
+  // Between spikes, it changes by drive - decay * leaf in each ms.
+  Node decay = zero;
+  Node drive = zero;
   // After each handler.
   Node at_source = zero;
   Node at_target = zero;
+  Node at_modulator = zero;
 };
 
 struct Invariant {
@@ -26,7 +31,17 @@ struct Invariant {
   Node holds;
 };
 
+/// How the weight changes between spikes.
+struct Drift {
+  Place place;
+  Node node = zero;  ///< Its rate, or else the weight after `elapsed` ms.
+  std::optional<Node> elapsed = {};
+};
+
 struct SynapseHandlers {
+  /// The graph with numbers in place of the parameters. Refuses values that break a condition.
+  class WithNumbers;
+
   Graph graph;
   SynapseDescription description;     ///< Without the rule.
   Place place, at_source, at_target;  ///< Of the model and its handlers.
@@ -34,7 +49,27 @@ struct SynapseHandlers {
   std::vector<Node> parameter_leaves;
   std::vector<Invariant> invariants;
   std::vector<SynapseVariable> variables;  ///< The weight first.
+  std::optional<Drift> drift;
+  Node emitted = zero;
+  Node time = zero;  ///< The leaf for t, which only a synapse with one port may read.
 };
+
+class SynapseHandlers::WithNumbers {
+ public:
+  WithNumbers(const SynapseHandlers& all, std::span<const double> values);
+
+  std::vector<Node> put(std::span<const Node> nodes) { return graph.substitute(nodes, numbers_); }
+  /// Of a node that depends only on parameters.
+  double number(Node node) { return graph.constant(put({&node, 1})[0]).value(); }
+
+  Graph graph;
+
+ private:
+  equations::Substitution numbers_;
+};
+
+/// The variable after so many ms without a spike.
+Node relaxed(Graph& graph, const SynapseVariable& variable, Node value, Node elapsed);
 
 /// Null unless a handler passes on spikes with a weight.
 const Handler* source_handler(const Definition& model);

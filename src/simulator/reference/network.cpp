@@ -164,8 +164,8 @@ Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseStat
     state.weight = learned.weight;
     if (own != nullptr) *own = learned.own;
   }
-  advance_trace(type, model_.step_ms, step, state.trace);
-  const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
+  const double factor = advance_trace(type, model_.step_ms, step, state.trace);
+  if (!std::isfinite(factor)) throw BrokenWeight(type);
   const double weight = learns(type) ? state.weight : static_cast<float>(state.weight) * factor;
   const float rounded = has_trace(type) ? grid_.effective_plastic(weight) : grid_.effective(weight);
   return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};

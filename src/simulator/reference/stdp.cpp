@@ -18,6 +18,7 @@ void Stdp::renew(const Model& model, const Subset& subset) {
   trace_exponents_ = trace_exponents(model, subset.neurons());
   adding_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::adding);
   slow_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::slow);
+  slow_countings_ = slow_countings(model, subset.neurons());
 }
 
 void Stdp::note(Spike spike) {
@@ -25,14 +26,15 @@ void Stdp::note(Spike spike) {
   if (past.empty()) return past.push_back({spike.step, 1, 0});
   const PastSpike last = past.back();
   const auto gap = static_cast<double>(spike.step - last.step);
+  const double slow = slow_countings_[spike.source] == Counting::all ? last.slow_trace + 1 : 1;
   past.push_back({spike.step, equations::decayed(last.trace, gap * adding_exponents_[spike.source]) + 1,
-                  equations::decayed(last.slow_trace + 1, gap * slow_exponents_[spike.source])});
+                  equations::decayed(slow, gap * slow_exponents_[spike.source])});
 }
 
 Learned Stdp::drift(const SynapseTypeSpec& type, const Modulation& modulation, const SourceTrace& trace,
                     Step from, Step to, SourceId target, Step delay, Learned synapse) const {
   const RuleState state = declared_state(type).value();
-  const WeightRange range = weight_range(type);
+  const WeightRange range = state.modulator.value().range;
   for (auto spike = first_after(target, std::int64_t{from} - delay);
        trace.first != 0 && spike != spikes_[target].end(); ++spike) {
     const auto step = static_cast<Step>(spike->step + delay);

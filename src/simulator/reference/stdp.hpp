@@ -49,6 +49,7 @@ class Stdp {
   std::vector<double> trace_exponents_;
   std::vector<double> adding_exponents_;
   std::vector<double> slow_exponents_;
+  std::vector<Counting> slow_countings_;
   std::vector<std::vector<PastSpike>> spikes_;
 };
 

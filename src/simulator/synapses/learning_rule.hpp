@@ -37,7 +37,7 @@ struct WeightRange {
 
 /// A third factor, such as dopamine. Its *level* rises with each spike of the type's volume_transmitter, and
 /// decays in between. Learned::own is then an eligibility trace: it decays too, and the weight changes all
-/// the time, by own * (level - baseline) in each ms. No synapse is visited for that: see Modulation.
+/// the time, by own * (gain * level - baseline) in each ms. No synapse is visited for that: see Modulation.
 ///
 /// Such a rule's handlers change only `own`, read neither has_paired nor a slow trace, and change nothing for
 /// a target's spike with a source_trace of 0.
@@ -48,6 +48,7 @@ struct DeclaredModulator {
   double baseline = 0;
   double own_tau_ms = 0;
   WeightRange range;  ///< The weight is held within it in every step.
+  double gain = 1;
 };
 
 struct RuleState {
@@ -56,8 +57,9 @@ struct RuleState {
   std::optional<DeclaredTrace> second_source = {};
   /// Of the trace with the target's tau_minus.
   Counting target = Counting::all;
-  /// That counts all spikes, with the target's tau_minus_triplet.
+  /// That one has the target's tau_minus_triplet.
   bool has_slow_target = false;
+  Counting slow_target = Counting::all;
   /// Learned::own at time 0. Without it, a synapse keeps only its weight.
   std::optional<double> own = {};
   std::optional<DeclaredModulator> modulator = {};

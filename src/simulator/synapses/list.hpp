@@ -6,7 +6,8 @@
 // A learning rule has what learning_rule.hpp lists. Short-term plasticity, as in tsodyks2_synapse.hpp, has:
 //   initial_trace()        A source's trace before the first spike ...
 //   TraceRule              ... and how a spike changes it. list_exponents() gives the powers of e by which
-//                          values decay over a gap, and advance() takes those decays in the same order.
+//                          values decay over a gap, and advance() takes those decays in the same order. It
+//                          returns the release.
 //   largest_release()
 // The two rules of pair STDP have a fast path in place of handlers. Their `Equations` name a WeightRule, in
 // dynamics/learning/stdp_equations-inl.hpp.
@@ -33,11 +34,12 @@
 
 namespace spikemux::sim {
 
-/// Stored runs know a model by its name, so the order is free, but for the last.
+/// Stored runs know a model by its name, so the order is free, but for the last two.
 using SynapseModel =
     std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse, TsodyksSynapse, BoundedStdpSynapse,
                  BoundedStdpSynapseHom, VogelsSprekelerSynapse, StdpTripletSynapse, StdpNnSymmSynapse,
-                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse, StdpDopamineSynapse, DefinedSynapse>;
+                 StdpNnRestrSynapse, StdpNnPreCenteredSynapse, StdpDopamineSynapse, DefinedSynapse,
+                 DefinedRelease>;
 
 /// The parameters for the sources' spikes after `start`. They differ in no time constant or initial value.
 struct RulePhase {
@@ -83,13 +85,21 @@ inline std::span<const SynapseModel> synapse_models() {
                   "parameters() must name every member, or types that differ in it would pass for equal");
     return std::array{SynapseModel(std::in_place_index<index>)...};
   }
-  (std::make_index_sequence<std::variant_size_v<SynapseModel> - 1>());
+  (std::make_index_sequence<std::variant_size_v<SynapseModel> - 2>());
   return all;
 }
 
 /// Null unless a user has defined it.
-inline const DefinedSynapse* as_defined(const SynapseModel& model) {
-  return std::get_if<DefinedSynapse>(&model);
+inline const DefinedModel* as_defined(const SynapseModel& model) {
+  const DefinedModel* learning = std::get_if<DefinedSynapse>(&model);
+  return learning != nullptr ? learning : std::get_if<DefinedRelease>(&model);
+}
+
+/// With the defaults. Without a definition, it is static.
+inline SynapseModel defined_model(const std::shared_ptr<const RuleDefinition>& definition) {
+  if (!definition) return StaticSynapse();
+  if (definition->plasticity == Plasticity::release) return DefinedRelease(definition);
+  return DefinedSynapse(definition);
 }
 
 /// Whatever their parameters.
@@ -209,7 +219,7 @@ inline unsigned learned_doubles(const SynapseTypeSpec& type) {
 /// Its Wmax, if it has one, or a Wmin that lies further from 0. All that it delivers has that sign.
 /// It is minus infinity for a defined rule whose negative weights have no limit.
 inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
-  if (const auto modulator = modulator_of(type))
+  if (const auto modulator = modulator_of(type); modulator && as_defined(type.model) == nullptr)
     return modulator->range.low < 0 ? modulator->range.low : modulator->range.high;
   std::optional<double> bound;
   visit_plastic(type, [&]<class Model>(const Model& synapse) {
@@ -225,8 +235,8 @@ inline std::optional<double> bound_of(const SynapseTypeSpec& type) {
 
 /// Of a type that learns.
 inline WeightRange weight_range(const SynapseTypeSpec& type) {
+  if (const DefinedModel* defined = as_defined(type.model)) return defined->compiled.range;
   if (const auto modulator = modulator_of(type)) return modulator->range;
-  if (const DefinedSynapse* defined = as_defined(type.model)) return defined->compiled.range;
   const double bound = bound_of(type).value_or(std::numeric_limits<double>::infinity());
   return {std::min(bound, 0.0), std::max(bound, 0.0)};
 }

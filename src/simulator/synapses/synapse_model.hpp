@@ -11,7 +11,7 @@ namespace spikemux::sim {
 /// What decides the weight that a synapse delivers.
 enum class Plasticity {
   none,
-  release,  ///< It is the given weight times release() of the source's trace.
+  release,  ///< It is the given weight times a factor, which the model's TraceRule gives at each spike.
   learning  ///< It changes with the source's and the target's spikes.
 };
 
@@ -22,8 +22,6 @@ struct SourceTrace {
   Step last_step = 0;  ///< 0 before the first spike.
   float third = 0;     ///< As precise as a weight. A double would make every model's trace a third larger.
 };
-
-inline double release(const SourceTrace& trace) { return trace.second * trace.first; }
 
 /// The most decays that a model's TraceRule may list for one spike.
 inline constexpr std::size_t most_trace_decays = 3;

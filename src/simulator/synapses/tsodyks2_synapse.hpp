@@ -38,14 +38,15 @@ struct Tsodyks2Synapse {
       *exponents++ = -gap_ms / tau_rec;
       if (tau_fac != 0) *exponents++ = -gap_ms / tau_fac;
     }
-    void advance(Step previous, Step /*step*/, const double*& decays, SourceTrace& trace) const {
+    double advance(Step previous, Step /*step*/, const double*& decays, SourceTrace& trace) const {
       double& u = trace.first;
       double& x = trace.second;
       const double next_x = 1 + (x * (1 - u) - 1) * *decays++;
       const double next_u = U + (tau_fac == 0 ? 0 : u * (1 - U) * *decays++);
-      if (previous == 0) return;  // The first spike uses the initial values.
+      if (previous == 0) return x * u;  // The first spike uses the initial values.
       x = next_x;
       u = next_u;
+      return x * u;
     }
 
     double U, tau_rec, tau_fac;

@@ -49,10 +49,10 @@ struct TsodyksSynapse {
         if (tau != 0) *exponents++ = -gap_ms / tau;
       }
     }
-    void advance(Step previous, Step step, const double*& decays, SourceTrace& trace) const {
+    double advance(Step previous, Step step, const double*& decays, SourceTrace& trace) const {
       const double stays_active = *decays++, stays_inactive = *decays++;
       const double kept_u = tau_fac == 0 ? 0 : trace.first * *decays++;
-      const double active = trace.third + (previous == 0 ? 0 : release(trace));
+      const double active = trace.third + (previous == 0 ? 0 : trace.second * trace.first);
       const double inactive = 1 - trace.second - trace.third;
       // Where the time constants are equal or both infinite, the limit serves.
       const double becomes_inactive = std::abs(mismatch) > 1e-8
@@ -62,6 +62,7 @@ struct TsodyksSynapse {
       trace.second =
           std::max(0.0, 1 - active * (stays_active + becomes_inactive) - inactive * stays_inactive);
       trace.third = static_cast<float>(active * stays_active);
+      return trace.second * trace.first;
     }
 
     double U, tau_psc, tau_rec, tau_fac, step_ms;

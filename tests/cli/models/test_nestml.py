@@ -127,3 +127,38 @@ synapse_type = "own"
     ):
         assert "type 'own': a rule in NESTML stops a run" in lab.call(*command, expect=2).stderr
     assert ",5," in lab.call("weights", "short", "--synapse-type", "own").stdout
+
+
+def test_modulated_and_short_term_rules_are_replayed_from_slices(lab):
+    ends = 'source = "n", rule = "fixed_indegree", indegree = 10'
+    (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 100 }}
+population = [
+  {{ name = "n", size = 90, model = "iaf_psc_exp", params = {{ I_e = "uniform(400, 900)" }} }},
+  {{ name = "v", size = 1, model = "volume_transmitter" }},
+]
+projection = [
+  {{ {ends}, target = "v" }},
+  {{ {ends}, target = "n", weight = 10, synapse_type = "rewarded" }},
+  {{ {ends}, target = "n", weight = -200, synapse_type = "pools" }},
+]
+[[synapse_type]]
+name = "rewarded"
+model = "{DATA / "rewarded.nestml"}"
+volume_transmitter = "v"
+schedule = [{{ start = 30, params = {{ eta = 0.02 }} }}]
+[[synapse_type]]
+name = "pools"
+model = "{DATA / "pools.nestml"}"
+""")
+    saving = ("--checkpoint-every", 7, "--weights-every", "4checkpoints")
+    lab.call("run", "model.toml", "--out", "run", "--duration", 60, "--processes", 2, *saving)
+    assert (lab.path / "run" / "checkpoints" / "slices").is_dir()
+    branch = ("branch", "run", "--duration", 100, "--set")
+    refused = lab.call(*branch, "synapse_type.pools.params.pool=1", "--out", "refused", expect=2)
+    assert "goes on with the origin's state" in refused.stderr
+    lab.call(*branch, "synapse_type.pools.params.U=0.9", "--out", "other")
+    lab.call("resume", "run", "--duration", 100, "--processes", 3)
+    lab.check(model="model.toml")
+    run, other = (lab.call("weights", each, "--synapse-type", "rewarded").stdout for each in ("run", "other"))
+    assert run != other

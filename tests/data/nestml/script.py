@@ -67,5 +67,52 @@ def synapses():
     show("w", [w for _, _, w in sorted(zip(found["source"], found["target"], found["w"], strict=True))])
 
 
+def rewards():
+    module, neuron, synapse = NESTCodeGeneratorUtils.generate_code_for(
+        str(HERE / "alpha.nestml"),
+        str(HERE / "rewarded.nestml"),
+        post_ports=["post_spikes"],
+        mod_ports=["rewards"],
+        codegen_opts={"weight_variable": {"rewarded_synapse": "w"}},
+        logging_level="ERROR",
+    )
+    nest.ResetKernel()
+    nest.Install(module)
+    targets = nest.Create(neuron, 2, {"I_e": [450.0, 900.0]})
+    sources, giver = nest.Create("parrot_neuron", 4), nest.Create("parrot_neuron")
+    transmitter = nest.Create("volume_transmitter")
+    for seed, parrot in enumerate([giver, *sources[:3]]):
+        nest.Connect(train(seed + 11, 20 + 10 * seed), parrot)
+    # With a longer minimal delay, NESTML counts some time twice.
+    nest.Connect(giver, transmitter, syn_spec={"delay": 0.1})
+    nest.CopyModel(synapse, "rewarded", {"volume_transmitter": transmitter, "eta": 0.02})
+    nest.Connect(sources, targets, syn_spec={"synapse_model": "rewarded", "delay": 1.5})
+    nest.Simulate(310)
+    found = nest.GetConnections(sources, targets).get(["source", "target", "w"])
+    show(
+        "rewarded", [w for _, _, w in sorted(zip(found["source"], found["target"], found["w"], strict=True))]
+    )
+
+
+def pools():
+    module, synapse = NESTCodeGeneratorUtils.generate_code_for(
+        str(HERE / "pools.nestml"),
+        codegen_opts={"weight_variable": {"pools_synapse": "w"}},
+        logging_level="ERROR",
+    )
+    nest.ResetKernel()
+    nest.Install(module)
+    source, target = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp")
+    nest.Connect(train(11, 30), source)
+    nest.Connect(source, target, syn_spec={"synapse_model": synapse, "weight": 900.0, "pool": 0.5})
+    meter = nest.Create("multimeter", params={"record_from": ["V_m"], "interval": 30.0})
+    nest.Connect(meter, target)
+    nest.Simulate(310)
+    show("released", meter.events["V_m"] + 70)
+    show("pools", list(nest.GetConnections(source, target).get(["share", "pool"]).values()))
+
+
 neurons()
 synapses()
+rewards()
+pools()

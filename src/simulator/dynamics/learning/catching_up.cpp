@@ -9,7 +9,7 @@ CatchingUp::CatchingUp(const SynapseTypeSpec& type, double step_ms, const Modula
                        const SpikeHistory& history)
     : type_(type),
       rule_(declared_state(type).value(), step_ms),
-      range_(weight_range(type)),
+      range_(rule_.state.modulator.value().range),
       modulation_(modulation),
       history_(history.impl()) {}
 

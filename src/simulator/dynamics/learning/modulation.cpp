@@ -38,7 +38,7 @@ void Modulation::extend(const SynapseTypeSpec& type, double step_ms, std::span<c
   const DeclaredModulator rule = modulator_of(type.in_step(last() + 1)).value();
   const double level_decay = math::exp(-step_ms / rule.tau_ms);
   const double own_decay = std::max(tiny, math::exp(-step_ms / rule.own_tau_ms));
-  const double of_level = integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms);
+  const double of_level = rule.gain * integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms);
   const double of_baseline = rule.baseline * integral_of_decay(1 / rule.own_tau_ms, step_ms);
   for (const std::uint64_t count : counts) {
     const double gain = level_ * of_level - of_baseline;

@@ -14,12 +14,14 @@ bool has_slow_traces(const Model& model) {
 
 SlowTraces::SlowTraces(const Model& model, std::span<const SourceId> neurons)
     : exponents_(trace_exponents(model, neurons, TraceUse::slow)),
+      countings_(slow_countings(model, neurons)),
       all_(neurons.size()),
       newest_(newest * neurons.size()) {}
 
 void SlowTraces::add(std::uint32_t index, double steps) {
   std::vector<double>& own = all_[index];
-  own.push_back(own.empty() ? 0 : HWY_NAMESPACE::decayed(own.back() + 1, steps * exponents_[index]));
+  const double after_last = own.empty() || countings_[index] == Counting::nearest ? 1 : own.back() + 1;
+  own.push_back(own.empty() ? 0 : HWY_NAMESPACE::decayed(after_last, steps * exponents_[index]));
   copy_newest(index);
 }
 

@@ -42,6 +42,7 @@ class SlowTraces {
   void copy_newest(std::uint32_t index);
 
   std::vector<double> exponents_;
+  std::vector<Counting> countings_;
   std::vector<std::vector<double>> all_;
   LargeArray<double> newest_;
 };

@@ -23,6 +23,17 @@ void with_rule(const SynapseTypeSpec& type, double step_ms, Visit visit) {
   });
 }
 
+/// Returns the release.
+template <class Rule>
+double advance_by(const Rule& rule, Step previous, Step step, const double*& decays, SourceTrace& trace) {
+  if constexpr (std::is_void_v<decltype(rule.advance(previous, step, decays, trace))>) {
+    rule.advance(previous, step, decays, trace);
+    return 1;
+  } else {
+    return rule.advance(previous, step, decays, trace);
+  }
+}
+
 }  // namespace
 
 SourceTrace initial_trace(const SynapseTypeSpec& type) {
@@ -67,16 +78,18 @@ std::map<SynapseType, NeuronRange> traced_sources(const Model& model) {
   return covers;
 }
 
-void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
+double advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
   const Step previous = std::exchange(trace.last_step, step);
+  double release = 1;
   with_rule(type, step_ms, [&](const auto& rule) {
     std::array<double, most_trace_decays> decays{};
     double* end = decays.data();
     rule.list_exponents((step - previous) * step_ms, end);
     for (double& decay : std::span(decays.data(), end)) decay = math::exp(decay);
     const double* next = decays.data();
-    rule.advance(previous, step, next, trace);
+    release = advance_by(rule, previous, step, next, trace);
   });
+  return release;
 }
 
 template <class Visit>
@@ -105,14 +118,14 @@ std::span<const Arrival> TraceBatch::advance_all(std::vector<SourceTrace>& befor
     for (std::size_t i = first; i < end; ++i) {
       const auto [trace, previous, step] = spikes_[i];
       const SourceTrace before = *trace;
-      rule.advance(previous, step, decays, *trace);
+      [[maybe_unused]] const double release = advance_by(rule, previous, step, decays, *trace);
       if constexpr (keeps_before) {
         befores[i] = {before.first, before.second, previous};
         arrivals_[i] = {{.before = &befores[i]}, before.first != 0 ? previous : step, step};
       } else if constexpr (requires { rule.gain(before); }) {
         arrivals_[i] = {{rule.gain(before)}, rule.pairs(before) ? previous : step, step};
       } else {
-        arrivals_[i] = {{release(*trace)}, previous, step};
+        arrivals_[i] = {{release}, previous, step};
       }
     }
   });

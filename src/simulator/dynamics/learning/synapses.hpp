@@ -15,13 +15,13 @@
 namespace spikemux::sim {
 
 SourceTrace initial_trace(const SynapseTypeSpec& type);
-/// Passes a spike sent at `step`. For tsodyks2, the effective weight is then w * release(trace).
-void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
+/// Passes a spike sent at `step`. Returns the release, which is 1 for a type that learns.
+double advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
 
 /// A spike, with what the synapses of one type need of its source's trace.
 struct Arrival {
   union {
-    double value = 0;           ///< For pair STDP, the gain of the potentiations. Otherwise the release().
+    double value = 0;           ///< For pair STDP, the gain of the potentiations. Otherwise the release.
     const SourceTrace* before;  ///< For a DeclaredRule: the trace that this spike has found.
   };
   Step previous = 0;  ///< The source's spike before. It is `step` if nothing potentiates.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/learning/broken_weight.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/rows/row_batches.hpp"
 #include "spikemux/prefetch.hpp"
@@ -92,7 +93,13 @@ void Transmitter::finish() {
   if (learner_) learner_->finish();
 }
 
+void Transmitter::check_weights() const {
+  if (broken_ != nullptr) throw BrokenWeight(*broken_);
+  if (learner_) learner_->check_weights();
+}
+
 void Transmitter::clear() {
+  broken_ = nullptr;
   digest_ = 0;
   events_.clear();
   if (learner_) learner_->clear();
@@ -101,6 +108,9 @@ void Transmitter::clear() {
 void Transmitter::pass_on(SynapseType type, std::span<const RowSpike> rows, std::span<const double> releases,
                           DeliveryBatch& batch) {
   SynapseStore& store = network_.stores()[type];
+  if (as_defined(store.type().model) != nullptr &&
+      !std::ranges::all_of(releases, [](double release) { return std::isfinite(release); }))
+    broken_ = &store.type();
   if (audit_) audit(type, rows, batch);
   if (!recorders_.empty() && has_trace(store.type())) record(type, rows, batch);
   if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch);

@@ -26,9 +26,8 @@ class Transmitter {
   void transmit_again(SynapseType type, std::span<const RowSpike> rows);
   /// Some learning synapses are passed only by this, or by a later transmit().
   void finish();
-  void check_weights() const {
-    if (learner_) learner_->check_weights();
-  }
+  /// Throws BrokenWeight if it has delivered one since clear().
+  void check_weights() const;
 
   /// The audit's digest of the deliveries since clear().
   Digest digest() const { return digest_; }
@@ -50,7 +49,8 @@ class Transmitter {
   bool audit_;
   Deliver deliver_;
   Digest digest_ = 0;
-  std::vector<const Recorder*> recorders_;  // of weights
+  const SynapseTypeSpec* broken_ = nullptr;  // by a release
+  std::vector<const Recorder*> recorders_;   // of weights
   std::vector<WeightEvent> events_;
   std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;

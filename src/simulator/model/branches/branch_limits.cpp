@@ -118,6 +118,8 @@ class BranchLimits {
       return {"that initial value would pair with spikes that the origin may have forgotten"};
     if (role == SynapseRole::initial && std::holds_alternative<TsodyksSynapse>(type.model))
       return {"a tsodyks_synapse goes on with the origin's u, x and y"};
+    if (role == SynapseRole::initial && as_defined(type.model) != nullptr)
+      return {"a rule in NESTML goes on with the origin's state"};
     if (role != SynapseRole::sets_horizon) return {};
     const auto horizon_in = [&](const Model& model) {
       return kept_horizon(model, model.synapse_types[*change.now]);

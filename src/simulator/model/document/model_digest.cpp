@@ -77,7 +77,7 @@ class Digester {
   }
   void add(SetWeights::Ids ids) { (*this)(ids.first, ids.last); }
   void add(const SynapseModel& model) {
-    if (const DefinedSynapse* own = as_defined(model)) return (*this)(own->definition->content, own->values);
+    if (const DefinedModel* own = as_defined(model)) return (*this)(own->definition->content, own->values);
     // Up to release 0.8.2, a model and its first five parameters went by their positions.
     constexpr std::array<std::string_view, 6> numbered = {"static_synapse",      "tsodyks2_synapse",
                                                           "stdp_pl_synapse_hom", "tsodyks_synapse",

@@ -24,11 +24,9 @@ double read_parameter(const Field& field, SynapseCondition condition) {
 }
 
 SynapseModel read_model(const Field& name, const ModelDraft& draft) {
-  if (names_nestml(name.node())) {
-    const auto rule =
-        nestml::define_synapse(read_nestml_source(name, draft.folder), draft.model.step_ms).rule;
-    return rule ? SynapseModel(DefinedSynapse(rule)) : StaticSynapse();
-  }
+  if (names_nestml(name.node()))
+    return defined_model(
+        nestml::define_synapse(read_nestml_source(name, draft.folder), draft.model.step_ms).rule);
   std::vector<Named<SynapseModel>> models;
   models.reserve(synapse_models().size());
   for (const SynapseModel& model : synapse_models()) models.emplace_back(name_of(model), model);
@@ -57,7 +55,8 @@ void read_parameters(const Table& params, SynapseModel& model) {
   for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
     if (const auto field = params.find(name)) value = read_parameter(*field, condition);
   });
-  if (auto* defined = std::get_if<DefinedSynapse>(&model)) defined->compile();
+  if (auto* defined = std::get_if<DefinedSynapse>(&model)) return defined->compile();
+  if (auto* defined = std::get_if<DefinedRelease>(&model)) return defined->compile();
   if (const auto* synapse = std::get_if<TsodyksSynapse>(&model);
       synapse != nullptr && synapse->x + synapse->y > 1)
     params.refuse(fmt::format("x ({}) and y ({}) must add up to at most 1", synapse->x, synapse->y));
