@@ -11,6 +11,10 @@ function(spikemux_set_flags target)
     target_compile_options(${target} PRIVATE -fsanitize=${SPIKEMUX_SANITIZE} -fno-sanitize-recover=all -g1)
     target_link_options(${target} PUBLIC -fsanitize=${SPIKEMUX_SANITIZE})
   endif()
+  # These checks bring 100 MB of data, which a program without a fixed address has to relocate at every start.
+  if(SPIKEMUX_SANITIZE MATCHES undefined)
+    target_link_options(${target} PRIVATE $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
+  endif()
 endfunction()
 
 # spikemux::NAME, from the .cpp files in and below this folder, less those that match EXCLUDE.
@@ -45,15 +49,26 @@ function(spikemux_add_test name)
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(test_${name} PRIVATE SPIKEMUX_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(test_${name} PRIVATE ${ARGN} fmt::fmt GTest::gmock GTest::gtest_main rapidcheck)
+  set(label ${name})
   set(slots 1)
   if(name MATCHES "^(base|checkpoint|launch|protocol|transport)$")  # which have real timeouts
     set(slots 2)
+  elseif(name MATCHES "^(dynamics|model|nestml|numerics|reference)$")  # which start no thread
+    set(label ${name}_on_one_thread)
+    if(SPIKEMUX_SANITIZE MATCHES thread)
+      set_target_properties(test_${name} PROPERTIES EXCLUDE_FROM_ALL ON)
+      return()
+    endif()
   endif()
   # These take minutes under a sanitizer, and would end long after all others unless they start early.
-  set(long "Conductances.OfAnySize*:Replaying.TakesThousands*:RandomModels.*:*SlicesUnderAQuota.*")
-  set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} PROCESSORS ${slots} TIMEOUT 600)
+  # One that needs two slots gets them only at the very start or at the end, so it goes before all others.
+  set(long Conductances.OfAnySize* Replaying.TakesThousands* RandomModels.* Blocks.EqualTheReferenceOnEveryWay*
+           *SlicesMeetingObstacles.* FreshLinks.*SlowPath PlacesOfCopies.AreThreeFromFourSites*)
+  list(JOIN long : long)
+  math(EXPR cost "200 * ${slots}")
+  set(common DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label} PROCESSORS ${slots} TIMEOUT 600)
   gtest_discover_tests(test_${name} TEST_FILTER "-${long}" ${common})
-  gtest_discover_tests(test_${name} TEST_FILTER "${long}" ${common} COST 200)
+  gtest_discover_tests(test_${name} TEST_FILTER "${long}" ${common} COST ${cost})
 endfunction()
 
 function(spikemux_add_folders parent)

@@ -16,41 +16,65 @@ if(NOT SPIKEMUX_SANITIZE)
   list(APPEND environment SPIKEMUX_MOCKS=${CMAKE_CURRENT_BINARY_DIR}/mocks)
 endif()
 
+# Every file runs in the release stage. Under a sanitizer, a test takes several times as long, so only these do.
+# The thread sanitizer gets the files that bring threads together in a way that no other does.
+set(with_threads
+    branches/branch branches/gain branches/lesions branches/origins_of_machines branches/rescale
+    disks/damaged_edges disks/refilled_disks
+    evictions/evictions evictions/failing_machines
+    folders/gather
+    jobs/job_starts jobs/slurm jobs/tasks
+    machines/busy_ports machines/hosts machines/members machines/pauses machines/slow_starts machines/tampering
+    models/by_source models/expressions models/input_limits models/space models/stored_edges models/synapse_types
+    models/varying_stimuli
+    placement/balance placement/blocks placement/shards
+    planning/rehearse
+    results/chosen_weights results/recorders results/results results/slow_readers results/trace results/verify
+    results/vitals results/whole_exports
+    saving/change_logs saving/crashes saving/endings saving/replay saving/resume
+    witness/witness)
+# The address sanitizer also gets those in which one thread reads input, or folders that are old or damaged.
+set(with_readers
+    branches/branch_changes branches/branch_files branches/branch_keys branches/branch_signs branches/branch_stimuli
+    branches/branch_twins
+    disks/tight_disks
+    folders/copied_folders folders/folders folders/folders_short_of_a_file folders/foreign_files
+    folders/linked_folders folders/machine_files folders/marks folders/mixed_models folders/nested_clusters
+    folders/private_files
+    input/bad_input input/model_refusals input/printed_commands
+    machines/spelled_hosts
+    models/conductances models/draws models/draws_by_name models/edge_rows models/extreme_neurons
+    models/section_names models/unusual_names
+    releases/biased_redraws releases/doubtful_runs releases/earlier_mistakes releases/earlier_releases
+    releases/migration releases/mixed_releases
+    results/protected_outputs results/readers_of_folders results/readers_of_histories results/sampled_records
+    witness/refreshed_backups)
+
 file(GLOB_RECURSE files CONFIGURE_DEPENDS test_*.py)
+foreach(chosen with_threads with_readers)
+  list(TRANSFORM ${chosen} REPLACE "(.+)/(.+)" "${CMAKE_CURRENT_SOURCE_DIR}/\\1/test_\\2.py")
+endforeach()
+foreach(file ${with_threads} ${with_readers})
+  if(NOT file IN_LIST files)
+    message(FATAL_ERROR "${file} is gone. Take it out of the lists above, or name its successor there.")
+  endif()
+endforeach()
+if(SPIKEMUX_SANITIZE MATCHES thread)
+  set(files ${with_threads})
+elseif(SPIKEMUX_SANITIZE)
+  set(files ${with_threads} ${with_readers})
+endif()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 
-# A file that is not named runs in every stage, and a name without a file does no harm.
-macro(leave_out)
-  foreach(subject ${ARGN})
-    list(FILTER files EXCLUDE REGEX "/test_${subject}\\.py$")
-  endforeach()
-endmacro()
-
-# These mostly wait, or start the program hundreds of times. The threads and messages that they use are also those of
-# test_hosts.py, test_members.py and test_evictions.py.
-if(SPIKEMUX_SANITIZE)
-  leave_out(changed_lists cut_copies cut_off_witness evicted_machines failed_calls identity job_script majorities
-            old_disks one_disk rejoining replaced_machines restarted_leader rivals starved_ranks upgraded_clusters)
-  leave_out(cut_links job_faults job_mounts launchers second_faults spares)
-endif()
-if(SPIKEMUX_SANITIZE)
-  leave_out(long_record)  # millions of spikes
-  leave_out(kept_checkpoints learning_cortex quotas room_for_slices)  # millions of synapses
-  leave_out(nestml)  # test_engine and test_nestml run its code
-endif()
-# These are about input and folders, which one thread reads.
-if(SPIKEMUX_SANITIZE MATCHES thread)
-  leave_out(bad_input branch_keys branch_twins copied_folders draws earlier_releases edge_rows doubtful_runs
-            folders_short_of_a_file foreign_files linked_folders machine_files migration mixed_models sampled_records
-            tight_disks unusual_names)
-endif()
 # Single tests that take minutes under a sanitizer, and have a smaller sibling.
 set(heavy "sample_of_many_synapses|nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
 
 # These keep more than a core busy, or measure speeds. All others mostly wait.
 set(computing "balance\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")
-# These take a minute or two, so they start first.
-set(long "nest_cases|slow_sync_in_an_eviction|rejoins_with_a_slow_disk|takes_no_saved_step_back")
+# These take a minute or more, at least under a sanitizer, so they start first.
+set(long nest_cases slow_sync_in_an_eviction rejoins_with_a_slow_disk takes_no_saved_step_back one_rack_goes_on
+         only_with_the_option readers_open_it_whole)
+list(JOIN long "|" long)
 
 # One test for each test function, so that ctest can run them side by side.
 foreach(file ${files})

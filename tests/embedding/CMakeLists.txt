@@ -5,7 +5,7 @@ endif()
 
 set(host_tools ${CMAKE_COMMAND} ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR})
 add_test(NAME embedding.subdirectory COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/subdirectory.sh ${host_tools})
-spikemux_schedule(embedding.subdirectory embedding computing TIMEOUT 600 COST 200)
+spikemux_schedule(embedding.subdirectory embedding computing TIMEOUT 600 COST 400)
 
 add_executable(own_names own_names.cpp)
 spikemux_set_flags(own_names)
@@ -43,5 +43,5 @@ if(SPIKEMUX_MPI AND OpenMP_CXX_FOUND)
   endforeach()
   add_test(NAME embedding.installed
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed.sh ${host_tools} ${PROJECT_BINARY_DIR} ${MPIEXEC_EXECUTABLE})
-  spikemux_schedule(embedding.installed embedding computing TIMEOUT 600 COST 200)
+  spikemux_schedule(embedding.installed embedding computing TIMEOUT 600 COST 400)
 endif()

@@ -8,4 +8,4 @@ add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300
 add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
 add_test(NAME simulation.ReplacedMachinesLoseNoStep COMMAND generation_simulation successions 600)
 set_tests_properties(simulation.AgreesOnGenerations simulation.EvictsAmongManyMachines
-                     simulation.ReplacedMachinesLoseNoStep PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
+                     simulation.ReplacedMachinesLoseNoStep PROPERTIES LABELS simulation_on_one_thread TIMEOUT 900 COST 200)
