@@ -1,6 +1,8 @@
 import pytest
 import spikemux
 
+pytest.register_assert_rewrite("interruptions", "live_scripts")
+
 
 @pytest.fixture
 def network():

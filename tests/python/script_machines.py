@@ -10,8 +10,8 @@ from pathlib import Path
 
 import spikemux
 from ports import reserve_ports
+from script_commands import environment, run_text
 from spikemux.program import program_path
-from test_nest_scripts import environment, run_text
 
 PATIENCE_S = 280  # Below the default --timeout, which no test may wait out.
 EVICTING = ("--evict-after", "3")

@@ -10,7 +10,7 @@ import time
 import numpy as np
 import pytest
 import spikemux
-from test_nest_scripts import environment
+from script_commands import environment
 
 
 def test_set_takes_an_array_of_any_length(tmp_path):

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from live_scripts import assert_equals_reference
 from script_machines import NETWORK, Machines
 from spikemux.program import attempt
-from test_nest_live import assert_equals_reference
 
 REFUSAL = "--accept-lost-steps"
 KEEPING = ("--out", "kept", "--checkpoint-every", "10")

@@ -1,7 +1,7 @@
 """Workers that another thread forks in the midst of a call, as a pool does when it replaces one."""
 
 import pytest
-from test_nest_scripts import python
+from script_commands import python
 
 # At each event, a thread forks a worker that lives as long as the script. It gets a moment to do so.
 FORKING = """

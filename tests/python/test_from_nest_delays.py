@@ -10,8 +10,8 @@ from collections import defaultdict
 import pytest
 import spikemux
 import spikemux.nest as own
+from single_calls import fresh_kernel  # noqa: F401
 from spikemux.nest_import.forked import TrialError, in_fork
-from test_nest_calls import fresh_kernel  # noqa: F401
 
 LEARNING = "stdp_pl_synapse_hom"
 

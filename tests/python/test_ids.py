@@ -7,8 +7,8 @@ import h5py
 import numpy as np
 import pytest
 import spikemux
+from script_commands import run_text
 from spikemux.program import program_path
-from test_nest_scripts import run_text
 
 PLAIN = np.arange(1, 7)
 SKIPPING = np.array([3, 4, 10, 11, 12, 13])

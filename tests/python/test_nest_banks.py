@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 import spikemux.nest as nest
-from test_nest_live import no_program_is_left, start  # noqa: F401
+from live_scripts import (
+    no_program_is_left,  # noqa: F401
+    start,
+)
 
 TIMES = [[3.0, 3.0, 7.5], [], [2.1], np.array([2.0, 9.0]), (4, 5)]
 WAYS = {

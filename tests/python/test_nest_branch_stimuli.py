@@ -6,8 +6,11 @@ from pathlib import Path
 import pytest
 import spikemux
 import spikemux.nest as nest
+from live_scripts import (
+    no_program_is_left,  # noqa: F401
+    start,
+)
 from spikemux.program import attempt, call
-from test_nest_live import no_program_is_left, start  # noqa: F401
 
 FIRST, SECOND = "stimulus.poisson_generator_1", "stimulus.poisson_generator_2"
 

@@ -8,10 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import spikemux
 import spikemux.nest as nest
+from live_scripts import (
+    driven_neuron,
+    no_program_is_left,  # noqa: F401
+    start,
+)
+from machine_trials import resume
 from script_machines import NETWORK, Machines, wait_until
 from spikemux.program import attempt, call, program_path
-from test_nest_live import driven_neuron, no_program_is_left, start  # noqa: F401
-from test_nest_machines import resume
 
 
 def keep(out, current, rest_ms=10):

@@ -3,9 +3,9 @@
 import pytest
 import spikemux
 import spikemux.nest as nest
+from script_commands import run_text
 from spikemux.nest import kernel
 from spikemux.nest.options import Options
-from test_nest_scripts import run_text
 
 RULE = {"rule": "fixed_indegree", "indegree": 80}
 

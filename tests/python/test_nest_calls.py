@@ -1,45 +1,23 @@
 """Single calls, with odd types and wrong keys among them. calls.txt has what NEST 3.11 makes of each."""
 
 import inspect
-import json
 from pathlib import Path
 
 import numpy as np
 import pytest
 import spikemux
 import spikemux.nest
-from spikemux.nest import kernel
+from single_calls import (
+    fresh_kernel,  # noqa: F401
+    result_of,
+)
 from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.errors import Mistake
-from spikemux.nest.options import Options
 from spikemux.nest_rules import names
 
 LINES = (Path(__file__).parents[1] / "data" / "pynest" / "calls.txt").read_text().splitlines()
 CALLS = dict(line.split("  -> ") for line in LINES)
 ERRORS = (TypeError, KeyError, IndexError, ValueError)
-
-
-@pytest.fixture(autouse=True)
-def fresh_kernel():
-    kernel.start(Options(run_options={"threads": 1}))
-
-
-def result_of(call, nest):
-    """The last statement's value, as JSON."""
-
-    def fails(function, *arguments, **keys):
-        try:
-            function(*arguments, **keys)
-        except nest.NESTError:
-            return True
-        return False
-
-    nest.ResetKernel()
-    scope = {"nest": nest, "np": np, "json": json, "fails": fails}
-    scope |= {"a": nest.Create("iaf_psc_exp", 3), "b": nest.Create("iaf_psc_delta", 3)}
-    *statements, last = call.split("; ")
-    exec("\n".join(statements), scope)
-    return json.dumps(eval(last, scope), default=lambda value: value.tolist(), sort_keys=True)
 
 
 def outcome_of(call, nest):

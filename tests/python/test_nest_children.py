@@ -2,7 +2,7 @@
 
 import pytest
 import spikemux
-from test_nest_scripts import run_text
+from script_commands import run_text
 
 START = """
 import multiprocessing, os

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from single_calls import fresh_kernel  # noqa: F401
 from spikemux import nest
 from spikemux.errors import UnsupportedError
-from test_nest_calls import fresh_kernel  # noqa: F401
 
 TRANSMITTER = "volume_transmitter"
 

@@ -6,8 +6,11 @@ from pathlib import Path
 
 import pytest
 import spikemux.nest
+from single_calls import (
+    fresh_kernel,  # noqa: F401
+    result_of,
+)
 from spikemux.nest.boundary import noting_refusals
-from test_nest_calls import fresh_kernel, result_of  # noqa: F401
 
 
 def table(name):

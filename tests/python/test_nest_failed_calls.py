@@ -13,23 +13,18 @@ from pathlib import Path
 import numpy as np
 import pytest
 import spikemux.nest as nest
-from spikemux.nest import live
+from detours import CHANGES, network
+from interruptions import (
+    ctrl_c_raises,  # noqa: F401
+    interrupted,
+)
+from live_scripts import (
+    SEEDS,
+    no_program_is_left,  # noqa: F401
+    start,
+)
 from spikemux.nest.boundary import noting_refusals
 from spikemux.nest.recording import Recording
-from test_nest_detours import CHANGES, network
-from test_nest_interrupts import ctrl_c_raises  # noqa: F401
-from test_nest_live import SEEDS, no_program_is_left, start  # noqa: F401
-
-
-@contextlib.contextmanager
-def interrupted():
-    """By a Ctrl-C, once the program has done all steps."""
-    advance = live.LiveRun.advance
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(
-            live.LiveRun, "advance", lambda *given: (advance(*given), signal.raise_signal(signal.SIGINT))
-        )
-        yield
 
 
 @contextlib.contextmanager

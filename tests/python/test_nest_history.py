@@ -1,6 +1,5 @@
 """All of a script's changes reach its run, in their order, wherever the script ends."""
 
-import contextlib
 import itertools
 import os
 import random
@@ -12,39 +11,17 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
-from random_scripts import Script
-from test_nest_live import (  # noqa: F401
+from cut_scripts import kept_run
+from live_scripts import (
     SEEDS,
     assert_equals_reference,
     driven_neuron,
     group,
-    no_program_is_left,
+    no_program_is_left,  # noqa: F401
     ranks,
     start,
 )
-
-
-class End(Exception):
-    pass
-
-
-def kept_run(out, seed, actions, further_ms):
-    """Of a random script that is cut off after so many actions. Also gives the time of that."""
-    passed = itertools.count()
-
-    def may_end():
-        if next(passed) == actions:
-            raise End
-
-    start(out)
-    with contextlib.suppress(End):
-        script = Script(nest, seed, noisy=True)
-        nest.Connect(script.neurons, script.recorder, syn_spec=script.slow)
-        script.play(between=may_end)
-    time_ms = nest.biological_time
-    nest.Simulate(further_ms)
-    nest.ResetKernel()
-    return max(out.glob("run-*")), time_ms
+from random_scripts import Script
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -5,6 +5,7 @@ import signal
 import numpy as np
 import pytest
 import spikemux.nest as nest
+from interruptions import ctrl_c_raises  # noqa: F401
 from spikemux.nest import kernel, live, server
 from spikemux.nest.arrivals import Arrivals
 from spikemux.nest.options import Options
@@ -43,13 +44,6 @@ class Script:
         nest.Simulate(20)
         events = [each.events for each in (self.recorder, self.meter)]
         return nest.biological_time, events, nest.GetConnections().weight, self.neurons.V_m
-
-
-@pytest.fixture(autouse=True)
-def ctrl_c_raises():
-    before = signal.signal(signal.SIGINT, signal.default_int_handler)
-    yield
-    signal.signal(signal.SIGINT, before)
 
 
 @pytest.mark.parametrize("changes", [False, True], ids=["as it is", "with a change"])

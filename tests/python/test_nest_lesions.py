@@ -6,11 +6,14 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
+from large_scripts import (
+    STILL,
+    fresh_kernel,  # noqa: F401
+)
+from live_scripts import assert_equals_reference, kill_a_rank, start
 from spikemux.nest import kernel, listing, static_weights
 from spikemux.nest.options import Options
 from spikemux.program import attempt
-from test_nest_live import assert_equals_reference, kill_a_rank, start
-from test_nest_scaling import STILL, fresh_kernel  # noqa: F401
 
 RULE = {"rule": "fixed_indegree", "indegree": 30}  # With many multapses.
 

@@ -9,10 +9,15 @@ from pathlib import Path
 import pytest
 import spikemux
 import spikemux.nest as nest
+from live_scripts import (
+    assert_equals_reference,
+    driven_neuron,
+    no_program_is_left,  # noqa: F401
+    ranks,
+)
+from machine_trials import resume
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt, call, program_path
-from test_nest_live import assert_equals_reference, driven_neuron, no_program_is_left, ranks  # noqa: F401
-from test_nest_machines import resume
 
 SCRIPT = NETWORK + "trial()\ntrial()\ntrial()\nrest()\ntrial()\ntrial()\n"
 

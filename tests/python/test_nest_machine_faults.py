@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from live_scripts import assert_equals_reference
+from machine_trials import AGAIN, AT_THE_START, LONG, RESTING, SAVING
 from script_machines import (
     EVICTING,
     FAILED,
@@ -20,12 +22,6 @@ from script_machines import (
     held_in_a_long_simulate,
     wait_until,
 )
-from test_nest_live import assert_equals_reference
-
-AGAIN = "nest.ResetKernel()\nbuild()\ntrial()\ntrial()\n"
-RESTING = NETWORK + "trial()\ntrial()\nrest()\ntrial()\ntrial()\n"
-LONG = NETWORK + "trial()\ntrial(20000)\ntrial()\n"
-SAVING = ("--checkpoint-every", "10")
 
 
 def test_the_script_goes_on_without_a_machine_that_is_lost_in_a_simulate(tmp_path):
@@ -89,15 +85,6 @@ def test_the_script_goes_on_without_two_machines_of_five(victims, tmp_path):
                     machines.lose(index)
         first, *others = machines.ends()
         assert (first, sorted(others)) == (alone(text, tmp_path), [KILLED, KILLED, SERVED, SERVED])
-
-
-AT_THE_START = """
-rests = [rest]
-def rest_once(event, given):
-    if event == "subprocess.Popen" and "serve" in given[1] and rests:
-        rests.pop()()
-sys.addaudithook(rest_once)
-"""
 
 
 @pytest.mark.parametrize("out", [(), ("--out", "../kept")], ids=["own", "shared"])

@@ -5,10 +5,10 @@ import shutil
 import pytest
 import spikemux
 from known_bugs import demand, open_bug
+from live_scripts import assert_equals_reference
+from machine_trials import resume
 from script_machines import EVICTING, NETWORK, Machines, wait_until
 from spikemux.program import attempt, call
-from test_nest_live import assert_equals_reference
-from test_nest_machines import resume
 
 TEXT = NETWORK + "nest.Simulate(25)\nrest()\nneurons.I_e = 900.0\nnest.Simulate(75)\nrest()"
 REFUSAL = "gone on in two ways"

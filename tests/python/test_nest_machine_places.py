@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from live_scripts import assert_equals_reference
+from machine_trials import AGAIN, RESTING, SAVING
 from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import program_path
-from test_nest_live import assert_equals_reference
-from test_nest_machine_faults import AGAIN, RESTING, SAVING
 
 
 def further_machines(tmp_path, hosts, text=""):

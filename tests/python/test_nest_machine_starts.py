@@ -4,9 +4,9 @@ import signal
 
 import pytest
 import spikemux
+from live_scripts import assert_equals_reference
+from machine_trials import AGAIN, AT_THE_START, LONG, SAVING
 from script_machines import EVICTING, FAILED, KILLED, NETWORK, SERVED, Machines, alone, wait_until
-from test_nest_live import assert_equals_reference
-from test_nest_machine_faults import AGAIN, AT_THE_START, LONG, SAVING
 
 FIRST_RUN = NETWORK + "trial()\nnest.ResetKernel()\n"
 

@@ -2,31 +2,18 @@
 
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 import spikemux
+from live_scripts import assert_equals_reference
+from machine_trials import resume
 from ports import reserve_ports
+from script_commands import run_text
 from script_machines import FAILED, NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import attempt
-from test_nest_live import assert_equals_reference
-from test_nest_scripts import run_text
 
 TRIALS = NETWORK + "trial()\ntrial()\ntrial()\n"
-
-
-def resume(machines, indices, duration, *options):
-    """Their kept runs, with them alone and in this order."""
-    hosts = ",".join(machines.hosts[index] for index in indices)
-
-    def on(index):
-        own = machines.folders[index]
-        words = f"--hosts {hosts} --host-index {indices.index(index)} --duration {duration}".split()
-        return attempt("resume", own / "kept/run-1", "--secret-file", machines.secret, *words, *options)
-
-    with ThreadPoolExecutor(len(indices)) as threads:
-        return list(threads.map(on, indices))
 
 
 def test_the_script_runs_once_and_reads_and_changes_all_machines_neurons(tmp_path):

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from test_nest_scripts import python, run_text
+from script_commands import python, run_text
 
 NETWORK = """
 import spikemux.nest as nest

@@ -3,7 +3,10 @@
 import pytest
 import spikemux
 import spikemux.nest as nest
-from test_nest_live import no_program_is_left, start  # noqa: F401
+from live_scripts import (
+    no_program_is_left,  # noqa: F401
+    start,
+)
 
 MODELS = ("m112949", "m210")  # As the first and the second section, they have one key.
 

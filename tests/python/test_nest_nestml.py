@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from test_nest_scripts import python, run_text
+from script_commands import python, run_text
 
 DATA = Path(__file__).parents[1] / "data" / "nestml"
 IMPORTS = "import nest\nfrom pynestml.frontend.pynestml_frontend import generate_nest_target\n"

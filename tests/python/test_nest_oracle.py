@@ -11,10 +11,12 @@ from functools import partial
 import numpy as np
 import pytest
 import spikemux.nest
+from interruptions import (
+    ctrl_c_raises,  # noqa: F401
+    simulate_interrupted,
+)
 from spikemux.nest import kernel
 from spikemux.nest.options import Options
-from test_nest_detours import simulate_interrupted
-from test_nest_interrupts import ctrl_c_raises  # noqa: F401
 
 SEEDS = range(int(os.environ.get("SPIKEMUX_SCRIPT_SEEDS", 4)))
 PARROTS, REFRACTORY_STEPS, SAMPLE_STEPS = 2, 2, 3  # A step is 1 ms.

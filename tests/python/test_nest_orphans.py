@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from test_nest_scripts import environment, run_text
+from script_commands import environment, run_text
 
 SWEEP = """
 import ctypes, os, nest

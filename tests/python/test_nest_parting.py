@@ -11,14 +11,21 @@ from contextlib import contextmanager
 import pytest
 import spikemux
 import spikemux.nest as nest
+from cut_scripts import kept_run
+from interruptions import (
+    ctrl_c_raises,  # noqa: F401
+    interrupted,
+)
+from live_scripts import (
+    SEEDS,
+    group,
+    no_program_is_left,  # noqa: F401
+    start,
+)
 from random_scripts import Script
 from spikemux.nest import kernel, live, parting_edit
 from spikemux.nest.server import Server
 from spikemux.program import attempt, call
-from test_nest_failed_calls import interrupted
-from test_nest_history import kept_run
-from test_nest_interrupts import ctrl_c_raises  # noqa: F401
-from test_nest_live import SEEDS, group, no_program_is_left, start  # noqa: F401
 
 FORK = multiprocessing.get_context("fork")
 

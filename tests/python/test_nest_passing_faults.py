@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
+from machine_trials import AGAIN
+from script_commands import run_text
 from script_machines import NETWORK, SERVED, Machines, alone, wait_until
 from spikemux.program import program_path
-from test_nest_machine_faults import AGAIN
-from test_nest_scripts import run_text
 
 SPELL_CALLS = 1 << 30
 

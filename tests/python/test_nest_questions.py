@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import spikemux
 import spikemux.nest as nest
+from script_commands import run_text
 from spikemux.nest import detached, questions
-from test_nest_scripts import run_text
 
 PATIENCE_S = 120
 

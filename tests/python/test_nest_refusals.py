@@ -9,9 +9,9 @@ import tempfile
 import pytest
 import spikemux
 import spikemux.nest as nest
+from interruptions import ctrl_c_raises  # noqa: F401
 from spikemux.nest import kernel
 from spikemux.nest.options import Options
-from test_nest_interrupts import ctrl_c_raises  # noqa: F401
 
 
 @pytest.fixture(autouse=True)

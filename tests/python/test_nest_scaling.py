@@ -6,20 +6,15 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
+from large_scripts import (
+    STILL,
+    fresh_kernel,  # noqa: F401
+)
 from spikemux.nest import kernel
 from spikemux.nest.options import Options
 from spikemux.program import call
 
 LEARNING = "stdp_pl_synapse_hom"
-STILL = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 1e9}
-
-
-@pytest.fixture(autouse=True)
-def fresh_kernel(tmp_path):
-    """A kept run must end before its folder goes."""
-    kernel.start(Options(accepts_any_order=True))
-    yield
-    kernel.start(Options())
 
 
 def firing_at(times):

@@ -1,17 +1,16 @@
 """`python -m spikemux.nest`. Each script in tests/data/pynest has beside it what NEST 3.10 prints."""
 
-import os
 import shlex
 import shutil
 import signal
 import subprocess
-import sys
 import tomllib
 from pathlib import Path
 
 import pytest
 import spikemux
 from known_bugs import demand, open_bug
+from script_commands import python, run_text
 from spikemux.program import program_path
 
 SCRIPTS = sorted((Path(__file__).parents[1] / "data" / "pynest").glob("*.py"))
@@ -32,21 +31,6 @@ neurons.I_e = 100.0
 nest.Simulate(10)
 print(*recorder.events["times"][-50:].round(1), recorder.n_events)
 """
-
-
-def environment():
-    path = os.pathsep.join([str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH", "")])
-    return os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
-
-
-def python(*arguments, folder):
-    command = [sys.executable, "-W", "error::ResourceWarning", *arguments]
-    return subprocess.run(command, cwd=folder, env=environment(), capture_output=True, text=True)
-
-
-def run_text(text, *options, arguments=(), folder):
-    (folder / "script.py").write_text(text)
-    return python("-m", "spikemux.nest", *options, "script.py", *arguments, folder=folder)
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)

@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 import spikemux
+from script_commands import run_text
 from spikemux.program import program_path
-from test_nest_scripts import run_text
 
 SCRIPT = """
 import nest

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from script_commands import run_text
 from spikemux.nest.slurm_step import names_in
-from test_nest_scripts import run_text
 
 PRIVATE = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec")
 SCONTROL = """#!/bin/sh

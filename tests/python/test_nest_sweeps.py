@@ -6,8 +6,11 @@ import weakref
 
 import pytest
 import spikemux.nest as nest
+from live_scripts import (
+    driven_neuron,
+    no_program_is_left,  # noqa: F401
+)
 from spikemux.nest import kernel
-from test_nest_live import driven_neuron, no_program_is_left  # noqa: F401
 
 KEEPSAKES = [
     "recorder.get()",

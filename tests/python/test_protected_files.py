@@ -5,7 +5,7 @@ from contextlib import redirect_stdout
 
 import pytest
 import spikemux
-from test_nest_scripts import run_text
+from script_commands import run_text
 
 SCRIPT = "import nest\nnest.Create('iaf_psc_exp')\nnest.Simulate(1)\n"
 

@@ -6,8 +6,12 @@ from pathlib import Path
 
 import pytest
 import spikemux.nest as nest
+from live_scripts import (
+    assert_equals_reference,
+    no_program_is_left,  # noqa: F401
+    start,
+)
 from spikemux.program import call
-from test_nest_live import assert_equals_reference, no_program_is_left, start  # noqa: F401
 
 DATA = Path(__file__).parents[1] / "data"
 SOURCES = 2000

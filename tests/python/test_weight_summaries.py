@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
+from live_scripts import driven_neuron
 from spikemux.program import attempt, call, program_path
-from test_nest_live import driven_neuron
 
 IDS = {"E": np.arange(3, 153), '=a,"b"': np.arange(160, 200)}
 ALL = np.concatenate(list(IDS.values()))

@@ -2,8 +2,8 @@
 
 import spikemux
 import spikemux.nest as nest
+from live_scripts import start
 from spikemux.program import call
-from test_nest_live import start
 
 MASK = {"circular": {"radius": 0.5}}
 IN_NEST = 3136  # Connections, in NEST 3.11.
