@@ -244,6 +244,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [manuals](manuals.md) | The calls to MPI, Slurm and the file system were read against their manuals. |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests were repeated under load, with random threads held up, to find those that depend on timing. |
 | [steady-ci](steady-ci.md) | All builds end before the tests with timeouts begin, and tests that mostly wait share cores. |
+| [a-shorter-ci](a-shorter-ci.md) | The sanitizers spent their time in page faults and in long tests that started last. Lists name the files that run under them. |
 | [folders](folders.md) | The sources have a folder for each idea, and the folders have an order. |
 | [building-elsewhere](building-elsewhere.md) | The project also builds with conda-forge, with Spack and for aarch64, and has its own Philox. |
 
