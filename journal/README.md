@@ -230,6 +230,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [where-the-time-goes](where-the-time-goes.md) | At the target's size, saving and the last machine take four fifths of the time. | |
+| [faults-on-real-machines](faults-on-real-machines.md) | What a lost machine and a robbed one cost on eight real machines. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
 
 ## Testing and building
