@@ -17,6 +17,7 @@
 #include "launch/status/run_status.hpp"
 #include "launch/status/vitals_file.hpp"
 #include "launch/system/open_files.hpp"
+#include "simulator/changes/changed_model.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/branches/section_names.hpp"
 #include "spikemux/record.hpp"
@@ -43,6 +44,18 @@ bool differ_only_in_names(const Path& a, const Path& b) {
   const std::optional<launch::Manifest> of_a = launch::readable_manifest(a);
   const std::optional<launch::Manifest> of_b = launch::readable_manifest(b);
   return of_a && of_b && of_a->model == of_b->model && names_in(a) != names_in(b);
+}
+
+/// A script's model is read for one step, and its learned weights may then come from another.
+void require_same_wiring(const Path& folder, Step saved, Step modelled) {
+  const auto rewirings = [&](Step step) {
+    return sim::changed_model(launch::model_folder(folder), step).rewirings;
+  };
+  if (rewirings(saved) == rewirings(modelled)) return;
+  throw InputError(
+      fmt::format("the script of {} has changed connections between step {}, whose weights are saved, and "
+                  "step {}; try again, or resume the run if it has stopped",
+                  folder.string(), saved, modelled));
 }
 
 /// On NFS a live run can take a checkpoint away before it is copied. `open` then begins with the newer one.
@@ -150,6 +163,7 @@ int weights(const Arguments& arguments) {
     if (!manifest.has_changes()) return;
     launch::require_same_changes(saved.step, saved.items->totals(),
                                  launch::digest_of_changes_in(folder, saved.step), folder);
+    if (saved.step != reached) require_same_wiring(folder, saved.step, reached);
   };
   const sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
   std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.

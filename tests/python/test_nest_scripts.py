@@ -64,7 +64,7 @@ def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
     [
         ("import nest.visualization", "nest.visualization"),
         ("import nest.lib.hl_api_types", "nest.lib"),
-        ("from nest import Disconnect", "nest.Disconnect"),
+        ("from nest import TripartiteConnect", "nest.TripartiteConnect"),
         ("from nest.math import tan", "nest.math.tan"),
     ],
 )
@@ -96,7 +96,7 @@ def swallowing(call, then=""):
             "the model hh_psc_alpha",
         ),
         ("import nest.visualization", "raise SystemExit(7)", "nest.visualization"),
-        ("assert hasattr(nest, 'Disconnect')", "1 / 0", "nest.Disconnect"),
+        ("assert hasattr(nest, 'TripartiteConnect')", "1 / 0", "nest.TripartiteConnect"),
         ("nest.Install('script.py')", "nest.ResetKernel()", "the extension module script.py"),
     ],
 )
@@ -233,11 +233,11 @@ def has(name):
     return hasattr(nest, name)
 if __name__ == "__main__":
     with multiprocessing.get_context("{method}").Pool(1) as pool:
-        print(pool.map(has, ["Disconnect"]))
+        print(pool.map(has, ["TripartiteConnect"]))
 """
     result = run_text(text, folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "[False]\n")
-    assert "script.py:4: spikemux.nest does not support nest.Disconnect" in result.stderr
+    assert "script.py:4: spikemux.nest does not support nest.TripartiteConnect" in result.stderr
 
 
 def test_an_option_accepts_any_order_of_connections(tmp_path):

@@ -7,6 +7,7 @@ From the script to the program:
 - spatial, spatial_distributions, spatial_functions, spatial_plots, masks: the same, about positions.
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
+- disconnect, removals, rewiring: connections that go, and those that come after a Simulate.
 - layers (layer_spec, places), sketch: ask the program for positions, and about a Connect that uses them.
 - description (wiring, stimuli, meters): the same as a model.
 - live (edits, messages, server, transcript): simulates that model. model_writer (stages): saves it.
@@ -32,6 +33,7 @@ from .functions import (
     CopyModel,
     Create,
     CreateParameter,
+    Disconnect,
     GetConnections,
     GetDefaults,
     GetKernelStatus,
@@ -109,6 +111,7 @@ __all__ = [
     "CopyModel",
     "Create",
     "CreateParameter",
+    "Disconnect",
     "GetConnections",
     "GetDefaults",
     "GetKernelStatus",

@@ -1,6 +1,6 @@
 """Makes links of each `Connect`: a rule that the program draws, or a list of connections."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import product
 from typing import Any
@@ -27,6 +27,7 @@ from .parameters import Parameter
 from .pieces import Span, cut_rule
 from .places import Places
 from .receptors import whole_as_integers
+from .removals import Removals
 from .settings import Settings
 from .sketch import Sketch
 
@@ -40,6 +41,9 @@ NEURONS = ("neuron", "neuron")
 class Connector:
     def __init__(self, catalog: Catalog, nodes: Nodes, settings: Settings) -> None:
         self.links: list[Link] = []
+        self.removals = Removals()
+        self.has_learning = False
+        self.check_late: Callable[[Link], None] = lambda link: None  # Between neurons, after a Simulate.
         self.link_laws = LinkLaws(nodes, settings)
         self._checks = LinkChecks(nodes, settings, self.link_laws)
         self._calls = 0
@@ -142,7 +146,12 @@ class Connector:
     def _add(self, links: list[Link]) -> None:
         with partly_done_if(lambda: len(links) > 1 or not self._checks.fails_at_once(links[0])):
             self._checks.admit(links)
+            for link in links:
+                link.step = self._settings.step
+                if link.joins_neurons and link.step > 0:
+                    self.check_late(link)
         self.links += links
+        self.has_learning |= any(link.learns for link in links)
 
     def _is_large_drive_of_many(self, sources: Ids, targets: Ids, rule: Table, values: Table) -> bool:
         return (

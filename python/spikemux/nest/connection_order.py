@@ -25,6 +25,8 @@ class Query:
     sorts: bool  # By source: 3.10 at once, and 3.11 only when it simulates.
     has_simulated: bool
     links: int  # How many there were.
+    passed_step: int  # The links of later steps still stand at the end, unsorted.
+    has_label: bool
 
 
 class Order:
@@ -95,7 +97,8 @@ class Order:
         else:
             devices = [sources, from_device]
         tables = 3 * self._models() + np.where(joins_neurons, 0, 1 + devices[1])
-        return [np.where(joins_neurons, sources * sorts, devices[0]), tables]
+        places = np.where(self._each(lambda link: link.step > query.passed_step, bool), 1 << 32, sources)
+        return [np.where(joins_neurons, places * sorts, devices[0]), tables]
 
     def _has_few_between_neurons(self, synapse: NestModel) -> bool:
         links = self._kernel.connector.links[: self._query.links]

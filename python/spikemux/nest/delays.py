@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from .connect import Connector
-from .errors import unsupported
+from .errors import NESTError, unsupported
 from .links import Link
 from .listing import Listing, has_random_count
 from .nodes import Nodes
@@ -28,6 +28,7 @@ class DelayRange:
         self.former: list[int] = []  # The extremes of delays that have been replaced.
         self._kept_for = np.zeros(0)  # For each node, the longest learning delay that Connect gave.
         self._noted_links = 0
+        self._first_longest: int | None = None
         self._rests_on_draws = False  # Whether an extreme was found by drawing a link.
 
     def shown_ms(self, steps: int) -> float:
@@ -55,6 +56,18 @@ class DelayRange:
         delay = link.values["delay"]
         return self._settings.delay_steps(link.extremes("delay")[LONGEST] if link.rule else delay)
 
+    def require_within_range(self, link: Link) -> None:
+        """The first Simulate has fixed both extremes."""
+        if self._first_longest is None:
+            self._first_longest = self.extreme(LONGEST)
+        least, most = self._settings.slice_steps, self._first_longest
+        for end in (SHORTEST, LONGEST):
+            if least <= self._bound(link, end) <= most or self._is_empty(link):
+                continue
+            if not least <= (steps := self._reached(link, end)) <= most:
+                low, high, own = map(self._settings.file_ms, (least, most, steps))
+                raise NESTError(f"after Simulate, a delay must be from {low} to {high} ms, not {own}")
+
     def keep(self, link: Link) -> None:
         """Before its delays change."""
         if not self._is_empty(link):
@@ -67,7 +80,7 @@ class DelayRange:
             return limit
         sign = 1 if end == SHORTEST else -1
         found = [sign * steps for steps in self.former]
-        bounds = {link: sign * self._bound(link, end) for link in self._connector.links}
+        bounds = {link: sign * self._bound(link, end) for link in self._connector.links if link.step == 0}
         for link in sorted(bounds, key=lambda link: (bounds[link], _cost_of_looking(link))):
             if found and bounds[link] >= min(found):
                 break

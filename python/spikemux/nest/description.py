@@ -45,17 +45,18 @@ class Description:
         self._settings = settings
 
     def document_for(self, first_step: int, last_step: int, passed_step: int, pending: ExitStack) -> Table:
-        """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring.
+        """For the steps after `first_step`, which is now or earlier.
 
         A section that has not changed is the very object of last time. See also `with_stimulus_tables`.
         """
-        settings, links = self._settings, self._connector.links
-        if self.wiring is None or settings.step == 0:
-            inner = [link for link in links if link.joins_neurons]
-            self.wiring = Wiring(inner, self._nodes, settings, may_bundle=self._is_live)
-        if settings.step == 0:  # An earlier Simulate may have failed.
+        settings, removals = self._settings, self._connector.removals
+        if self.wiring is None or settings.step == 0:  # An earlier Simulate may have failed.
+            self.wiring = Wiring(self._nodes, removals, settings)
             self._stimuli, self.meters, self._memo = Stimuli(settings), type(self.meters)(settings), Memo()
-        memo = self._memo
+        memo, inner = self._memo, self._links("neuron", "neuron")
+        if len(inner) > len(self.wiring.links):
+            on_failure(pending, partial(setattr, self, "wiring", self.wiring))
+            self.wiring = self.wiring.with_links(inner[len(self.wiring.links) :], may_bundle=self._is_live)
         feeds = [feed for link in self._links("generator", "neuron") for feed in self._feeds(link)]
         meters = [
             each.version for link in self._links("multimeter", "neuron") for each in self._senders(link)
@@ -70,11 +71,7 @@ class Description:
             memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
         on_failure(pending, partial(setattr, self, "_tau_plus", self._tau_plus))
         types = self._synapse_types()
-        scalings = [
-            each
-            for link in self._links("neuron", "neuron")
-            for each in (link.gain, link.scaling, link.overrides)
-        ]
+        scalings = [each for link in inner for each in (link.gain, link.scaling, link.overrides)]
         return {
             "simulation": {
                 "seed": settings.model_seed(),
@@ -86,7 +83,9 @@ class Description:
             },
             "synapse_type": types,
             "population": self._populations(),
-            "projection": memo.get("projections", scalings, self.wiring.projections),
+            "projection": memo.get(
+                "projections", [self.wiring, removals.by_link, *scalings], self.wiring.projections
+            ),
             "stimulus": self._stimuli.sections,
             "recorder": [*self.meters.tables(), *(table for _, table in self.weight_sections())],
         }

@@ -12,6 +12,7 @@ from ..toml_text import COMMENT, format_document
 from .model_files import content
 from .neurons import state_of
 from .nodes import Nodes
+from .rewiring import rewiring_between
 from .settings import Settings
 from .stimuli import Section, signals
 from .windows import Window
@@ -28,6 +29,7 @@ def edit_between(
     A brief one is far quicker to write and to read, but its refusal does not name the script's lines.
     """
     edit: Table = defaultdict(list, state)
+    rewiring, old = rewiring_between(old, new, settings, nodes)
     if is_brief:
         new = new | {
             "population": [
@@ -42,6 +44,7 @@ def edit_between(
     if new["stimulus"] is not old["stimulus"]:
         orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
+    edit |= rewiring | {"projection": edit["projection"] + rewiring.get("projection", [])}
     edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
     return format_document(with_nest_ids(edit, nodes)) if any(edit.values()) else ""
 

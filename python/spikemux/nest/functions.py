@@ -22,6 +22,7 @@ from .conn_spec import read_rule, uses_positions
 from .connect_arguments import check_arrays_without_amount, check_collocated_arrays, check_syn_spec, read_ends
 from .conversion import as_reported, by_position, is_sequence, key_list, refuse_matrices, single, to_json
 from .devices import Devices, changed
+from .disconnect import remove_between
 from .dopamine import check_new_defaults
 from .errors import (
     DynamicModuleManagementError,
@@ -200,7 +201,7 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
         checked_lists(model, values, values.get("tau_m", model.defaults.get("tau_m")))
     check_ends(values, kernel.nodes)
     for link in kernel.connector.links if kernel.settings.step > 0 else ():
-        if link.synapse is model and link.joins_neurons:
+        if link.synapse is model and kernel.is_built(link):
             if "weight" in values and "weight" in link.rules.common:
                 raise unsupported(f"a new weight for {model.name} after Simulate")
             check_new_defaults(link, values)
@@ -390,6 +391,17 @@ def Connect(
     with changing_model():
         current().connector.connect(sources, targets, rule, syn_specs, layers)
     return find_connections(current(), sources, targets, None, None) if return_synapsecollection else None
+
+
+def Disconnect(*args: Any, conn_spec: Any = None, syn_spec: Any = None) -> None:
+    if len(args) == 1 and isinstance(args[0], SynapseCollection):
+        if conn_spec is not None or syn_spec is not None:
+            raise WrongValue("Disconnect takes no conn_spec or syn_spec beside a SynapseCollection")
+        args[0].disconnect()
+    elif len(args) == 2 and all(isinstance(each, NodeCollection) for each in args):
+        remove_between(current(), ids_of(args[0]), ids_of(args[1]), conn_spec, syn_spec)
+    else:
+        raise WrongType("Disconnect takes a SynapseCollection or two NodeCollections")
 
 
 def _shaped(syn_spec: Any, rule: Table, sources: int, targets: int) -> Any:

@@ -4,7 +4,6 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -22,6 +21,7 @@ from .errors import NESTError, ResultsNeeded, unsupported
 from .footprints import are_equal
 from .last_spikes import LastSpikes
 from .learned import LearnedWeights
+from .links import Link
 from .listing import Listing
 from .live import LiveRun
 from .model_writer import ModelWriter
@@ -33,6 +33,7 @@ from .parameters import Parameter
 from .pending import on_failure
 from .preparation import Preparation
 from .recorders import Recorders
+from .rewiring import LateLinks
 from .settings import Settings
 from .stages import Stage
 from .stimuli import with_stimulus_tables
@@ -47,9 +48,11 @@ class Kernel:
         self.catalog = Catalog()
         self.nodes = Nodes()
         self.connector = Connector(self.catalog, self.nodes, self.settings)
-        self.listing = Listing(self.nodes, self.settings)
+        self.listing = Listing(self.nodes, self.connector.removals, self.settings)
         self.recorders = Recorders(self.nodes, self.connector.links, self.settings)
         self.delays = DelayRange(self.connector, self.nodes, self.listing, self.settings)
+        late = LateLinks(self.connector, self.delays, self.listing, self.nodes, options, self.settings)
+        self.connector.check_late = late.check
         self.writer = (
             ModelWriter(options.write_model, self.nodes, self.settings) if options.write_model else None
         )
@@ -62,12 +65,18 @@ class Kernel:
         self._description = Description(self.nodes, self.connector, self.settings, is_live)
         self._live = LiveRun(options, self.settings, self) if is_live else None
         self.learned = (
-            LearnedWeights(self._live, self._description, self.listing, self.nodes, self.settings)
+            LearnedWeights(
+                self._live,
+                self._description,
+                self.listing,
+                self.nodes,
+                self.connector.removals,
+                self.settings,
+            )
             if self._live
             else None
         )
         self._simulating_process: int | None = None
-        self._slice_steps = 1
 
     def note_addition(self, call: str) -> None:
         if self.preparation:
@@ -113,9 +122,9 @@ class Kernel:
         if steps:
             preparation.check(steps)
         settings.seeding.lend(pending)
-        self._slice_steps = self.slice_steps
+        self.settings.slice_steps = self.slice_steps
         harvest = self.recorders.harvest(
-            steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
+            steps, Window(self.passed_step, self._passed_at(steps.stop)), self.settings.slice_steps
         )
         arrivals = self._advance(steps.stop, pending) if steps and self.nodes.populations else None
         sections = self._description.meters.sections
@@ -129,7 +138,7 @@ class Kernel:
                 settings.step = steps.stop
                 self.new_state = NewState()
             self.simulate_s += time.monotonic() - began
-            self.recorders.hand_out(events, self._slice_steps)
+            self.recorders.hand_out(events, self.settings.slice_steps)
 
     @property
     def _own_run(self) -> LiveRun | None:
@@ -149,14 +158,14 @@ class Kernel:
     def release(self) -> None:
         """Drops its files, events and models. A script may keep collections, which need only the rest."""
         self.clean_up()
-        kept = ("options", "settings", "nodes", "listing")
+        kept, removals = ("options", "settings", "nodes", "listing"), self.connector.removals
         self.__dict__ = {name: value if name in kept else None for name, value in vars(self).items()}
-        self.listing = Listing(self.nodes, self.settings)
+        self.listing = Listing(self.nodes, removals, self.settings)
 
     @property
     def slice_steps(self) -> int:
         """NEST's min_delay. Its first Simulate fixes that."""
-        return self._slice_steps if self.settings.step > 0 else self.delays.extreme(SHORTEST)
+        return self.settings.slice_steps if self.settings.step > 0 else self.delays.extreme(SHORTEST)
 
     @property
     def passed_step(self) -> int:
@@ -186,10 +195,17 @@ class Kernel:
         assert self._live is not None
         return self._live.last_spikes()
 
-    @cached_property
+    @property
     def learns(self) -> bool:
-        """After a Simulate, when no synapses can be added."""
-        return any(link.learns for link in self.connector.links)
+        return self.connector.has_learning
+
+    def is_built(self, link: Link) -> bool:
+        """Whether it joins neurons, and the program has it."""
+        return link.joins_neurons and link.step < self.settings.step
+
+    def is_dormant(self, link: Link) -> bool:
+        """NEST passes no spike through a new one until its slice has ended. The program builds it then."""
+        return link.joins_neurons and self.passed_step < link.step
 
     def obstacle_to_counting(self) -> BaseException | None:
         """What `spikes_of_last_run` raises."""
@@ -219,7 +235,7 @@ class Kernel:
 
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
-        return max(step - 1, 0) // self._slice_steps * self._slice_steps
+        return max(step - 1, 0) // self.settings.slice_steps * self.settings.slice_steps
 
     def _advance(self, last_step: int, pending: ExitStack) -> Arrivals | None:
         if self._simulating_process not in (None, os.getpid()):
@@ -234,7 +250,7 @@ class Kernel:
             if each.layer and each.layer.is_pinned:
                 self.settings.listed_draws.note(next(iter(each.lines)))
         if self._live:
-            return self._live.advance(document, state, last_step, self._slice_steps, pending)
+            return self._live.advance(document, state, last_step, self.settings.slice_steps, pending)
         assert self.writer is not None
         restarts = sorted(
             "population.{population}.params.{name}".format_map(each) for each in state["restart"]

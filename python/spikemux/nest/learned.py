@@ -12,11 +12,12 @@ from numpy.typing import NDArray
 from .description import Description
 from .dopamine import check_new_weights
 from .errors import unsupported
-from .links import Link
+from .links import Link, pair_keys
 from .listing import Listing, Snapshot
 from .live import LiveRun
 from .messages import LEARNED, READ_WEIGHTS, TRACE, Request, choice, read_traces, set_weights
 from .nodes import Ids, Nodes
+from .removals import Removals, are_left
 from .settings import Settings
 from .wiring import Part
 
@@ -36,12 +37,19 @@ class LearnedWeights:
     """The program knows a synapse by its type, source and target, and by its *turn* among those alike."""
 
     def __init__(
-        self, run: LiveRun, description: Description, listing: Listing, nodes: Nodes, settings: Settings
+        self,
+        run: LiveRun,
+        description: Description,
+        listing: Listing,
+        nodes: Nodes,
+        removals: Removals,
+        settings: Settings,
     ) -> None:
         self._run = run
         self._description = description
         self._listing = listing
         self._nodes = nodes
+        self._removals = removals
         self._settings = settings
         self._places: WeakKeyDictionary[Link, NDArray[Any]] = WeakKeyDictionary()
         self._rivals: dict[Link, dict[int, list[Part]]] = {}
@@ -119,7 +127,7 @@ class LearnedWeights:
         for own, chosen, found, at in self._find(link, rows):
             found["weight"] = np.nan
             found["weight"][at] = np.broadcast_to(weights, len(rows))[own]
-            pairs = _pairs(found["source"], found["target"])
+            pairs = pair_keys(found["source"], found["target"])
             self._pending.append(
                 set_weights(chosen, found if len(at) == len(found) else found[np.isin(pairs, pairs[at])])
             )
@@ -148,12 +156,12 @@ class LearnedWeights:
             if (own := types == synapse_type).any():
                 ends = listed.sources[rows[own]], listed.targets[rows[own]]
                 found = self._read(chosen := self._choice(synapse_type, *ends))
-                pairs = _pairs(*(self._nodes.model_ids(each) - 1 for each in ends))
+                pairs = pair_keys(*(self._nodes.model_ids(each) - 1 for each in ends))
                 yield (
                     own,
                     chosen,
                     found,
-                    _pairs(found["source"], found["target"]).searchsorted(pairs) + turns[own],
+                    pair_keys(found["source"], found["target"]).searchsorted(pairs) + turns[own],
                 )
 
     def _places_of(self, link: Link) -> NDArray[Any]:
@@ -170,9 +178,13 @@ class LearnedWeights:
 
     def _turns_in(self, parts: list[Part]) -> list[NDArray[Any]]:
         links = [self._listing.listed(part.link) for part in parts]
-        each = [
-            _pairs(link.sources[part.rows], link.targets[part.rows])
+        ends = [
+            (link.sources[part.rows], link.targets[part.rows])
             for link, part in zip(links, parts, strict=True)
+        ]
+        each = [  # A later link of the same type may join a pair again that was removed.
+            np.where(are_left(self._removals.of(part.link), *own), pair_keys(*own), -1)
+            for own, part in zip(ends, parts, strict=True)
         ]
         order = np.argsort(pairs := np.concatenate(each), kind="stable")
         ascending, turns = pairs[order], np.empty(len(order), np.int32)
@@ -195,7 +207,3 @@ class LearnedWeights:
                 if any(part.link is link for part in parts)
             }
         return self._rivals[link]
-
-
-def _pairs(sources: NDArray[Any], targets: NDArray[Any]) -> NDArray[Any]:
-    return np.asarray(sources.astype(np.int64) << 32 | targets)

@@ -56,8 +56,6 @@ class LinkChecks:
             link.roles[0] == "multimeter" or (link.learns and link.roles[1] != "neuron")
         ):
             raise NESTError(f"a recorder cannot be connected by a {link.synapse.name}")
-        if link.joins_neurons and self._settings.step > 0:
-            raise unsupported("new connections between neurons after Simulate")
         self._laws.check_delays(*link.extremes("delay"))
         given = [key for key, value in link.values.items() if value is not link.synapse.defaults[key]]
         link.synapse.check_demands(set(given) - {"weight"}, link.value)  # NEST's Connect takes any weight.

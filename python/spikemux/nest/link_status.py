@@ -35,19 +35,22 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
         *link.synapse.aliases,
     }
     keys.discard("receptor_type")
-    if kernel.settings.step == 0:
+    if kernel.settings.step == 0 or kernel.is_dormant(link):
         return keys
     return keys - (set(link.rules.state) - _readings(kernel, link).keys())
 
 
 def _readings(kernel: Kernel, link: Link) -> dict[str, Reading]:
     """For the keys of its state that the program can be asked for."""
-    is_in_run = kernel.learned is not None and link.joins_neurons and kernel.settings.step > 0
-    return state_from_trace(link.rules) if is_in_run else {}
+    return state_from_trace(link.rules) if _is_in_run(kernel, link) else {}
+
+
+def _is_in_run(kernel: Kernel, link: Link) -> bool:
+    return kernel.learned is not None and kernel.is_built(link) and not kernel.is_dormant(link)
 
 
 def _is_live(kernel: Kernel, link: Link) -> bool:
-    return kernel.learned is not None and link.learns and link.joins_neurons and kernel.settings.step > 0
+    return link.learns and _is_in_run(kernel, link)
 
 
 def excerpt(kernel: Kernel, link: Link, sources: Ids, targets: Ids) -> Link | None:
@@ -137,7 +140,7 @@ def check_demands(link: Link, rows: Rows, keys: list[str]) -> None:
 
 def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
     """For all connections between these sources and targets. False if they must be listed for that."""
-    is_static = link.joins_neurons and not link.learns and kernel.settings.step > 0
+    is_static = kernel.is_built(link) and not link.learns
     if not is_static or not static_weights.takes_overrides(kernel, link):
         return False
     if key != "weight" or key in link.rules.common or isinstance(value, Parameter):
@@ -151,7 +154,9 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     value = link.synapse.checked({key: value})[key]
     if key not in link.values:  # It is fixed, and was given its default.
         return
-    if link.joins_neurons and kernel.settings.step > 0:
+    if kernel.is_built(link):
+        if link.learns and kernel.is_dormant(link):
+            raise unsupported(f"setting {link.line} after a Simulate that ended within the same min_delay")
         if key != "weight":
             raise unsupported(f"a new {key} for connections between neurons after Simulate")
         if kernel.learned and link.learns:
@@ -188,6 +193,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     kernel.connector.link_laws.check_delays(*changed.extremes("delay"))
     if key == "delay" and link.learns and link.joins_neurons:
         kernel.delays.refuse_longer_learning(changed)
+    if link.joins_neurons and link.step > 0:
+        kernel.connector.check_late(changed)
     vars(link).update(vars(changed))
     kernel.listing.forget(link)
 
@@ -199,4 +206,4 @@ def _might_rewire(kernel: Kernel, link: Link, key: str, value: Any) -> bool:
 
 
 def _has_learned(kernel: Kernel, link: Link) -> bool:
-    return link.learns and link.joins_neurons and kernel.passed_step > 0
+    return link.learns and link.joins_neurons and kernel.passed_step > 0 and not kernel.is_dormant(link)

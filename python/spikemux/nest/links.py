@@ -37,6 +37,10 @@ class Scaling:
     weights: NDArray[Any] | None  # As the script gave them, if the ratio misses digits that do not count.
 
 
+def pair_keys(sources: NDArray[Any], targets: NDArray[Any]) -> NDArray[Any]:
+    return np.asarray(sources.astype(np.int64) << 32 | targets)
+
+
 @dataclass(eq=False)
 class Link:
     """The program draws the connections of a `rule`. Without one, `sources` and `targets` are pairs."""
@@ -55,6 +59,7 @@ class Link:
     gain: Ratio = field(default_factory=Ratio)
     scaling: Scaling | None = None  # The latest.
     overrides: Overrides = ()
+    step: int = 0  # At which it was made.
 
     @property
     def joins_neurons(self) -> bool:

@@ -17,6 +17,7 @@ from .links import Link
 from .nodes import Ids, Nodes
 from .parameters import Parameter
 from .patience import patient
+from .removals import Removals, are_left
 from .settings import Settings
 from .wiring import projection_of
 
@@ -39,8 +40,9 @@ class Snapshot(Link):
 
 
 class Listing:
-    def __init__(self, nodes: Nodes, settings: Settings) -> None:
+    def __init__(self, nodes: Nodes, removals: Removals, settings: Settings) -> None:
         self._nodes = nodes
+        self._removals = removals
         self._settings = settings
         self._drawn: dict[Link, Link] = {}
         self._counted: dict[Link, Census] = {}
@@ -67,7 +69,11 @@ class Listing:
 
     def snapshot(self, link: Link, sources: Ids, targets: Ids) -> Snapshot | None:
         """None if the link can be listed whole, or has learned."""
-        if link.rule is None or link.expected <= MOST_LISTED or (link.learns and self._settings.step > 0):
+        if (
+            link.rule is None
+            or link.expected <= MOST_LISTED
+            or (link.learns and self._settings.step > link.step)
+        ):
             return None
         self._note_use(link)
         return Snapshot(**vars(self._draw(link, sources, targets)), whole=link, values_then=link.values)
@@ -85,8 +91,13 @@ class Listing:
         return self._counted[link]
 
     def total(self, links: Iterable[Link]) -> int:
-        """The sum of their counts. The program draws the rules together, and their positions only once."""
+        """Their connections that are left. The program draws the rules together, and positions only once."""
         left, total = dict.fromkeys(links), 0
+        for link in [each for each in left if each in self._removals.by_link]:
+            del left[link]
+            if not self._removals.is_gone(link):
+                listed = self.listed(link)
+                total += np.count_nonzero(are_left(self._removals.of(link), listed.sources, listed.targets))
         if any(map(has_random_count, left)):
             self._settings.listed_draws.note()
         for counted, connections in self._totals.items():
@@ -103,7 +114,7 @@ class Listing:
         for alike in unknown.values():
             census = self.census(alike[0]) if len(alike) == 1 else self._census_of(alike)
             total += self._totals.setdefault(frozenset(alike), census.connections)
-        return total
+        return int(total)
 
     @patient
     def _census_of(self, links: list[Link]) -> Census:

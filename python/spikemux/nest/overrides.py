@@ -22,7 +22,7 @@ class Block:
         return np.asarray(np.isin(sources, self.sources) & np.isin(targets, self.targets))
 
     def table(self, nodes: Nodes, rows: Any) -> Table:
-        source, target = (_ranges(nodes.model_ids(ids)) for ids in (self.sources, self.targets))
+        source, target = (id_ranges(nodes.model_ids(ids)) for ids in (self.sources, self.targets))
         return {"source": source, "target": target, "weight": self.weight}
 
 
@@ -72,7 +72,7 @@ def with_block(overrides: Overrides, new: Block) -> Overrides:
     return (*kept, new)
 
 
-def _ranges(ids: NDArray[Any]) -> list[Any]:
+def id_ranges(ids: NDArray[Any]) -> list[Any]:
     is_last = np.append(np.diff(ids) > 1, True)
     ends = zip(ids[np.roll(is_last, 1)].tolist(), ids[is_last].tolist(), strict=True)
     return [first if first == last else {"first": first, "last": last} for first, last in ends]

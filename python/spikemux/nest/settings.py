@@ -91,6 +91,7 @@ class Settings:
         self.wiring = wiring  # As in a model file.
         self.values: Table = _ALL | {key: (before_reset or _ALL)[key] for key in _LASTING}
         self.step = 0  # The last one that was simulated.
+        self.slice_steps = 1  # NEST's min_delay, at the last Simulate.
         self.seeding = Seeding(_USED["rng_seed"])
         self.listed_draws = ListedDraws()
         self._model_seed: int | None = None

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from . import link_status
+from . import disconnect, link_status
 from .boundary import entries
 from .collection import OUTPUTS, as_output, one_of
 from .connect import MOST_LISTED
@@ -32,6 +32,7 @@ from .link_status import Rows
 from .links import Link
 from .listing import Snapshot
 from .nodes import Ids
+from .removals import are_left
 from .status import Status, refusal
 
 MOST_PRINTED = 34
@@ -42,10 +43,20 @@ class Asked:
 
     def __init__(self, kernel: Kernel, link: Link, ends: tuple[Ids, Ids] | None, rows: Rows = None) -> None:
         self._kernel, self.link, self.ends, self._rows = kernel, link, ends, rows
+        self.cuts = kernel.connector.removals.of(link)
 
     @cached_property
     def parts(self) -> list[tuple[Link, Rows]]:
         """One, unless there is no such connection."""
+        if not (parts := self._parts_with_removed()) or not self.cuts:
+            return parts
+        [(link, rows)] = parts
+        listed = self._kernel.listing.listed(link)
+        own = np.arange(len(listed.sources)) if rows is None else rows
+        left = own[are_left(self.cuts, listed.sources[own], listed.targets[own])]
+        return [(link, left)] if len(left) > 0 else []
+
+    def _parts_with_removed(self) -> list[tuple[Link, Rows]]:
         kernel, link = self._kernel, self.link
         if self.ends is None:
             return [(link, self._rows)]
@@ -76,6 +87,17 @@ class Found:
     @cached_property
     def parts(self) -> list[tuple[Link, Rows]]:
         return [part for each in self.asked for part in each.parts]
+
+    def as_blocks(self) -> list[tuple[Link, tuple[Ids, Ids]]] | None:
+        """None unless it surely has all that is there now between these sources and targets."""
+        connector, models = self.living_kernel.connector, {each.link.synapse for each in self.asked}
+        if (
+            self._query.has_label
+            or any(link.synapse in models for link in connector.links[self._query.links :])
+            or any(each.cuts is not connector.removals.of(each.link) for each in self.asked)
+        ):
+            return None
+        return [(each.link, each.ends or (each.link.sources, each.link.targets)) for each in self.asked]
 
     @cached_property
     def order(self) -> Order:
@@ -174,7 +196,7 @@ class SynapseCollection:
         return SynapseCollection(self._found, chosen if self._chosen is None else self._chosen[chosen])
 
     def __getattr__(self, key: str) -> Any:
-        is_in_nest = key in ("_datum", "disconnect")
+        is_in_nest = key == "_datum"
         if is_in_nest or key.startswith("__") or key in self.__annotations__ or hasattr(type(self), key):
             raise missing_name(f"{key} of these connections", is_in_nest)
         return self._distances() if key == "distance" else self.get(key)
@@ -203,6 +225,30 @@ class SynapseCollection:
             return "The synapse collection does not contain any connections."
         keys = ("source", "target", "synapse_model", "weight", "delay")
         return _table({key.replace("_", " "): self._column(key) for key in keys}, self.print_full)
+
+    def disconnect(self) -> None:
+        if self._chosen is None and (blocks := self._found.as_blocks()) is not None:
+            disconnect.remove_blocks(self._kernel, blocks)
+            return
+        if any(self._have_gone()):
+            raise unsupported("Disconnect of connections that were removed already")
+        disconnect.remove_pairs(self._kernel, [(link.synapse, *ends) for link, ends in self._ends()])
+
+    def _ends(self) -> Iterator[tuple[Link, tuple[Ids, Ids]]]:
+        for link, rows in self._parts:
+            listed = self._kernel.listing.listed(link)
+            own = np.arange(len(listed.sources)) if rows is None else rows
+            yield link, (listed.sources[own], listed.targets[own])
+
+    def _have_gone(self) -> Iterator[bool]:
+        """For each part, whether Disconnect has removed some of it since the GetConnections."""
+        removals = self._kernel.connector.removals
+        if any(each.cuts is not removals.of(each.link) for each in self._found.asked):
+            yield from (not are_left(removals.of(link), *ends).all() for link, ends in self._ends())
+
+    def _require_present(self) -> None:
+        if any(self._have_gone()):
+            raise unsupported("the values of connections that Disconnect has removed")
 
     def sources(self) -> Iterator[int]:
         return iter(self._read(["source"])["source"])
@@ -241,6 +287,7 @@ class SynapseCollection:
             self._set_given(one_of(params, kwargs))
 
     def _set_given(self, given: Any) -> None:
+        self._require_present()
         links = (
             [each.link for each in self._found.asked]
             if self._chosen is None
@@ -284,7 +331,7 @@ class SynapseCollection:
         """Not those that the program has. Only their weights can change, and are checked as they are sent."""
 
         def has_values(link: Link) -> bool:
-            return not (link.joins_neurons and self._kernel.settings.step > 0)
+            return not self._kernel.is_built(link)
 
         if self._chosen is None:  # The others need not be listed.
             return [part for each in self._found.asked if has_values(each.link) for part in each.parts]
@@ -344,8 +391,10 @@ class SynapseCollection:
 
     def _column(self, key: str) -> list[Any]:
         values = np.full(len(self._positions), None, object)
+        if key not in ("source", "target", "synapse_model"):
+            self._require_present()
         for link, positions, rows in self._by_part():
-            is_stale = isinstance(link, Snapshot) and link.is_stale(self._kernel.settings.step > 0)
+            is_stale = isinstance(link, Snapshot) and link.is_stale(self._kernel.is_built(link))
             if is_stale and key not in ("source", "target"):
                 raise unsupported(
                     f"reading values of {link.line} that have changed since this GetConnections"
@@ -376,10 +425,10 @@ def find_connections(
     for mask, ids in zip(is_wanted, (sources, targets), strict=True):
         mask[slice(None) if ids is None else ids] = True
     synapse = None if model is None else kernel.catalog.synapse(model)
-    asked = []
+    asked, removals = [], kernel.connector.removals
     for link in kernel.connector.links:
         has_label = label is None or link.values.get("synapse_label", -1) == label
-        if synapse not in (None, link.synapse) or not np.any(has_label):
+        if synapse not in (None, link.synapse) or not np.any(has_label) or removals.is_gone(link):
             continue
         masks = is_source[link.sources], is_target[link.targets]
         if not np.all(has_label):  # Then it is a list, in which no choice of nodes picks the right ones.
@@ -387,11 +436,18 @@ def find_connections(
                 asked.append(Asked(kernel, link, None, rows))
             continue
         ends = link.sources[masks[0]], link.targets[masks[1]]
-        if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)):
+        if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)) and not removals.of(link):
             asked.append(Asked(kernel, link, None))
         elif 0 not in map(len, ends):
             asked.append(Asked(kernel, link, ends))
     settings, links = kernel.settings, len(kernel.connector.links)
     filters = sources is not None, targets is not None
-    query = Query(*filters, settings.values["use_compressed_spikes"], settings.step > 0, links)
+    query = Query(
+        *filters,
+        settings.values["use_compressed_spikes"],
+        settings.step > 0,
+        links,
+        kernel.passed_step,
+        label is not None,
+    )
     return SynapseCollection(Found(kernel, asked, query))

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from copy import copy
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,6 +20,7 @@ from .links import Link
 from .nodes import Nodes
 from .pairs import rule_keys
 from .pieces import scattered
+from .removals import Removals
 from .settings import Settings
 
 Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
@@ -34,11 +36,25 @@ class Part:
 
 
 class Wiring:
-    """Made at the first Simulate. From then on only gains and a model's common parameters can change."""
+    """The links that a Simulate has met. The projections and types of later ones come last."""
 
-    def __init__(self, links: list[Link], nodes: Nodes, settings: Settings, may_bundle: bool) -> None:
+    def __init__(self, nodes: Nodes, removals: Removals, settings: Settings) -> None:
+        self._nodes, self._removals, self._settings = nodes, removals, settings
+        self.links: list[Link] = []
+        self._params: dict[str, tuple[tuple[str, float], ...]] = {}
+        # By the name of their synapse type, and in the order of their projections, as the program lists them.
+        self.parts: dict[str, list[Part]] = {}
+        self._projections: list[tuple[Link | Bundle, Any, Table]] = []
+
+    def with_links(self, links: list[Link], may_bundle: bool) -> "Wiring":
         """A written model has no bundles, so that a branch can give each Connect its own gain."""
-        self._nodes, self._settings = nodes, settings
+        wiring = copy(self)
+        wiring._add(links, may_bundle)
+        return wiring
+
+    def _add(self, links: list[Link], may_bundle: bool) -> None:
+        """It changes no container in place."""
+        nodes = self._nodes
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
             check_first_weights(link)
@@ -48,29 +64,44 @@ class Wiring:
                     raise unsupported(
                         f"more than {MOST_PARAMETER_SETS} sets of synapse parameters ({link.line})"
                     )
-        names = synapse_type_names([synapse.name for synapse, _ in kinds])
-        self._params = dict(zip(names, (params for _, params in kinds), strict=True))
-        # By the name of their synapse type, and in the order of their projections, as the program lists them.
-        self.parts = {
+        names = self._names_for([synapse for synapse, _ in kinds])
+        self._params = self._params | dict(zip(names, (params for _, params in kinds), strict=True))
+        added = {
             name: sorted(parts, key=lambda part: part.link.rule is None)
             for name, parts in zip(names, kinds.values(), strict=True)
         }
+        self.parts = self.parts | {name: self.parts.get(name, []) + parts for name, parts in added.items()}
+        self.links = self.links + links
 
-        type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
-        self._projections = [
+        type_of = {part.link: name for name, parts in added.items() for part in parts}
+        self._projections = self._projections + [
             (link, slice(None), projection_of(link, piece, nodes) | _routing(type_of[link], link.receptors))
             for link in links
             for piece in range(len(link.pieces))
         ]
-        self._bundles: dict[Bundle, Table] = {}
-        for name, parts in self.parts.items():
+        bundles = []
+        for name, parts in added.items():
             bundled: set[Link] = set()
-            for bundle in bundles_of((part.link for part in parts if may_bundle), nodes):
-                self._bundles[bundle] = _list(bundle.lines, bundle.edges, name, bundle.links[0].receptors)
+            whole = (part.link for part in parts if may_bundle and not self._removals.of(part.link))
+            for bundle in bundles_of(whole, nodes):
+                bundles.append(
+                    (bundle, None, _list(bundle.lines, bundle.edges, name, bundle.links[0].receptors))
+                )
                 bundled.update(bundle.links)
             for part in (part for part in parts if part.link.rule is None and part.link not in bundled):
                 keys = _list(part.link.line, _edges(part, nodes), name, part.receptor)
                 self._projections.append((part.link, part.rows, keys))
+        self._projections += bundles
+
+    def _names_for(self, synapses: list[NestModel]) -> list[str]:
+        """The synapses of a type share their source's trace, so new ones with a trace need a new type."""
+        names = synapse_type_names([each.name for each in synapses])
+        return [
+            f"{name} from step {self._settings.step}"
+            if self._settings.step > 0 and each.as_synapse.model != "static_synapse"
+            else name
+            for name, each in zip(names, synapses, strict=True)
+        ]
 
     def synapse_types(self) -> list[Table]:
         types = []
@@ -101,8 +132,12 @@ class Wiring:
         return [parts for name, parts in self.parts.items() if name != "static_synapse"]
 
     def projections(self) -> list[Table]:
-        single = [keys | self._scaling_keys(link, rows) for link, rows, keys in self._projections]
-        return single + [keys | bundle.scaling_keys() for bundle, keys in self._bundles.items()]
+        return [
+            keys | each.scaling_keys() | {"without": self._removals.key(each.links)}
+            if isinstance(each, Bundle)
+            else keys | self._scaling_keys(each, rows) | {"without": self._removals.key([each])}
+            for each, rows, keys in self._projections
+        ]
 
     def _scaling_keys(self, link: Link, rows: Any) -> Table:
         keys: Table = {"gain": link.gain.as_gain()}

@@ -69,7 +69,7 @@ KERNEL_ATTRIBUTES = _names("""
 """)
 # Below `nest`, and only those that spikemux.nest lacks.
 OTHER_NAMES = _names("""
-    Compartments DisableStructuralPlasticity Disconnect EnableStructuralPlasticity NestModule Receptors
+    Compartments DisableStructuralPlasticity EnableStructuralPlasticity NestModule Receptors
     SetAcceptableLatency SetMaxBuffered SonataNetwork TripartiteConnect help lib ll_api.init
     ll_api.nestkernel ll_api.set_communicator ll_api.shutdown nestkernel_api server set_communicator
     versionchecker visualization

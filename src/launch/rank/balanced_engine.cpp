@@ -197,6 +197,7 @@ void BalancedEngine::build(sim::EngineOptions options) {
 
 void BalancedEngine::rebuild(const std::function<void()>& edit) {
   communicator_.barrier(Channel::main);  // No rank needs the old exchange any more.
+  options_.moved = placement();  // Another model may prefer another, but neurons cannot move within an epoch.
   forget_engine();
   edit();
   engine_.emplace(model(), communicator_, workers_, options_).connect();

@@ -9,6 +9,7 @@
 #include "launch/rank/saved_changes.hpp"
 #include "launch/serving/items_in_memory.hpp"
 #include "launch/serving/model_mending.hpp"
+#include "simulator/changes/rewiring.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
@@ -153,10 +154,14 @@ void SteeredEngine::go_to(Step step) {
   while (goal_.passed < step) {
     const Order order = next_order();
     if (order.verb == Verb::advance) aim_at(order);
+    if (edited.dormant_until <= goal_.passed && edited.dormant_until != max_step) {
+      sim::wake_projections(edited);
+      ++builds;
+    }
     if (order.verb == Verb::set_weights && make_room(order.body, edited)) ++builds;
     if (order.verb != Verb::edit) continue;
     sim::Edit edit(edited, order.body);
-    edit.apply(edited);
+    apply(edit, edited);
     if (edit.needs_build()) ++builds;
   }
   const auto take_it = [&] {
@@ -200,7 +205,9 @@ void SteeredEngine::carry_out(const Order& order) {
     case Verb::idle:
       return;
     case Verb::advance:
-      return aim_at(order);
+      aim_at(order);
+      if (goal_.is_release()) sim::wake_by(step_, model());
+      return;
     case Verb::edit:
       return edit(order.body);
     case Verb::set_weights:
@@ -270,9 +277,20 @@ void SteeredEngine::rebuild(sim::OriginModel origin, const std::function<void()>
 void SteeredEngine::rebuild_for(sim::Edit& edit) {
   sim::OriginModel origin = as_origin();
   origin.restarts = edit.restarts();
-  for (const std::size_t projection : edit.reweighted()) origin.scalings[projection] = {sim::Gain()};
-  rebuild(std::move(origin), [&] { edit.apply(model()); });
+  for (const std::size_t projection : edit.reweighted()) {
+    if (projection < origin.scalings.size()) origin.scalings[projection] = {sim::Gain()};
+  }
+  rebuild(std::move(origin), [&] { apply(edit, model()); });
   engine().change([] {}, {.neurons = edit.renewal().neurons});  // A branch restarts only whole populations.
+}
+
+void SteeredEngine::apply(sim::Edit& edit, sim::Model& to) const {
+  edit.apply(to);
+  if (has_widest_sums_ && edit.needs_build()) to = sim::with_widest_sums(to);  // for any new projections
+}
+
+void SteeredEngine::wake_if_due() {
+  if (passed_ >= model().dormant_until) rebuild(as_origin(), [&] { sim::wake_projections(model()); });
 }
 
 Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
@@ -285,7 +303,8 @@ Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spik
     while (step_ == goal_.last) carry_out(next_order());
     const Step last = std::min(interval.last, final_step_), passed = std::min(goal_.passed, last);
     while (passed_ < std::min(step_, passed)) tally = pass_piece(piece(passed_, step_), ballot);
-    while (step_ < passed) tally = advance_piece(piece(step_, passed), ballot, record);
+    for (wake_if_due(); step_ < passed; wake_if_due())
+      tally = advance_piece(piece(step_, std::min(passed, model().dormant_until)), ballot, record);
     if (passed_ == last) return tally;
     while (step_ < goal_.last) hold_piece(piece(step_, goal_.last), record);
     send_events();

@@ -59,10 +59,13 @@ class SteeredEngine final : public Simulation {
   sim::OriginModel as_origin();
   void rebuild(sim::OriginModel origin, const std::function<void()>& change);
   void rebuild_for(sim::Edit& edit);
+  void apply(sim::Edit& edit, sim::Model& to) const;
+  /// Gives the dormant projections their synapses, if their step has passed.
+  void wake_if_due();
 
   /// The next steps after `after` that fit into one exchange.
   Interval piece(Step after, Step last) const {
-    return {after + 1, after + std::min(last - after, first_.interval_steps)};
+    return {after + 1, after + std::min(last - after, job_.model.interval_steps)};
   }
   Ballot advance_piece(Interval steps, Ballot ballot, std::vector<Spike>& record);
   void hold_piece(Interval steps, std::vector<Spike>& record);

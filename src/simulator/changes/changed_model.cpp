@@ -6,6 +6,7 @@
 
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
+#include "simulator/changes/rewiring.hpp"
 #include "simulator/changes/variants.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
@@ -143,6 +144,11 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     if (entry->kind != EntryKind::edit) continue;
     toml::table edit = parse_document({reinterpret_cast<const char*>(entry->body.data()), entry->body.size()},
                                       edit_name, {});
+    if (Rewiring rewiring(edit); !rewiring.is_empty()) {
+      rewiring.apply(document);
+      ++changed.rewirings;
+      types = synapse_types_in(document, step_ms);
+    }
     if (records_more(edit, document))
       changed.past.push_back(recording_of(parse_populations(text_of(document), file), log.place().last_step));
     const bool changes_types = edit.contains("synapse_type");

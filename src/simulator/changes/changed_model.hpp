@@ -12,6 +12,7 @@ struct ChangedModel {
   /// By projection. Releases up to 0.7.1 gave learning ones a gain, only to widen the sums. The text lacks
   /// it.
   std::map<std::size_t, Gain> idle_gains;
+  std::uint64_t rewirings = 0;  ///< The edits that have added or removed connections.
 };
 
 /// As the state that is saved after `step` has it. `copy` is the run's copy of its model.

@@ -1,6 +1,7 @@
 #include "simulator/changes/edit.hpp"
 
 #include "simulator/changes/edit_text.hpp"
+#include "simulator/changes/rewiring.hpp"
 #include "simulator/changes/variants.hpp"
 #include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/dynamics/input/grid_change.hpp"
@@ -104,11 +105,18 @@ std::vector<Stimulus> read_variants(const Table& edit, const Model& model) {
   return variants;
 }
 
+std::optional<Model> read_rewiring(toml::table& edit, const Model& model) {
+  const Rewiring rewiring(edit);
+  return rewiring.is_empty() ? std::nullopt : std::optional(rewiring.applied_to(model));
+}
+
 }  // namespace
 
 struct Edit::Sections {
-  Sections(const Model& model, ByteView text)
+  Sections(const Model& unedited, ByteView text)
       : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
+        rewired(read_rewiring(root, unedited)),
+        model(rewired ? *rewired : unedited),
         table(root, edit_name, model.quirks),
         variants(read_variants(table, model)),
         stimuli(table, "stimulus", model.stimuli.size() + variants.size()),
@@ -116,6 +124,8 @@ struct Edit::Sections {
         devices(draft_for_devices(model)) {}
 
   toml::table root;
+  std::optional<Model> rewired;
+  const Model& model;  ///< To which the other sections refer.
   Table table;
   std::vector<std::pair<std::size_t, Step>> endings;
   std::vector<Stimulus> variants;
@@ -125,7 +135,9 @@ struct Edit::Sections {
   std::optional<Model> network;  ///< With all else edited, if there is anything else.
 };
 
-Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Sections>(model, text)) {
+Edit::Edit(const Model& unedited, ByteView text)
+    : sections_(std::make_unique<Sections>(unedited, text)), rewires_(sections_->rewired.has_value()) {
+  const Model& model = sections_->model;
   const Table& table = sections_->table;
   table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder",
                     "values", "state", "ending", "variants"});
@@ -138,7 +150,7 @@ Edit::Edit(const Model& model, ByteView text) : sections_(std::make_unique<Secti
   read_recorders(table, sections_->devices);
   renewal_.stimuli = sections_->stimuli.changes() || !sections_->endings.empty();
   renewal_.recorders = sections_->recorders.changes();
-  if (table.find("synapse_type") || table.find("population") || table.find("projection") ||
+  if (rewires_ || table.find("synapse_type") || table.find("population") || table.find("projection") ||
       table.find("values"))
     read_network(model);
   read_restarts(model);
@@ -230,6 +242,7 @@ void Edit::read_restarts(const Model& model) {
 }
 
 void Edit::apply(Model& model) {
+  if (sections_->rewired) model = *sections_->rewired;
   Model& devices = sections_->devices.model;
   if (renewal_.stimuli) {
     for (const auto& [at, stop] : sections_->endings) {

@@ -1,5 +1,5 @@
-// New stimuli, recorders, parameters, initial values or gains for a running model. edit_text.hpp has its
-// form.
+// New connections, stimuli, recorders, parameters, initial values or gains for a running model.
+// edit_text.hpp has its form.
 #pragma once
 
 #include <memory>
@@ -15,15 +15,15 @@ class Table;
 class Edit {
  public:
   /// Throws InputError for all that a run would refuse in the edited model.
-  Edit(const Model& model, ByteView text);
+  Edit(const Model& unedited, ByteView text);
   ~Edit();
 
   const Renewal& renewal() const { return renewal_; }
   const std::set<Restart>& restarts() const { return restarts_; }
   /// The projections with a new gain. That leaves learned weights as they are.
   const std::vector<std::size_t>& reweighted() const { return reweighted_; }
-  /// Whether the synapses must be built anew, since their weights or the grid of their sums differ.
-  bool needs_build() const { return changes_grid_ || !reweighted_.empty(); }
+  /// Whether the synapses must be built anew, since they, their weights or the grid of their sums differ.
+  bool needs_build() const { return rewires_ || changes_grid_ || !reweighted_.empty(); }
 
   /// Once, for the model that it was made for. Unless it needs a build, the projections and the addresses of
   /// the synapse types stay.
@@ -42,6 +42,7 @@ class Edit {
   std::set<Restart> restarts_;
   std::vector<std::size_t> reweighted_;
   bool changes_grid_ = false;
+  bool rewires_ = false;
 };
 
 }  // namespace spikemux::sim

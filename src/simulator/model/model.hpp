@@ -94,7 +94,8 @@ struct Hub {
 /// What one pass over an edge file found. Its rows are not kept: see edge_file.hpp.
 struct EdgeFile {
   std::filesystem::path path;
-  std::optional<ByteRange> part;  ///< If the file holds several tables.
+  std::optional<ByteRange> part;                       ///< If the file holds several tables.
+  std::shared_ptr<const std::vector<EdgeRow>> listed;  ///< In the model's text, in place of a file.
   std::vector<std::string> ignored_columns;
   std::uint64_t rows = 0;
   Digest digest = 0;  ///< Of the rows' values in their order, however the file spells them.
@@ -157,6 +158,7 @@ struct Rescaling {
 
 struct ProjectionEnds;
 struct ProjectionSpace;
+struct RemovedPairs;
 
 struct Projection {
   Rule rule = Rule::all_to_all;
@@ -164,6 +166,8 @@ struct Projection {
   NeuronRange targets;
   std::shared_ptr<const ProjectionEnds> gaps;    ///< Null if a rule's neurons fill both: see members.hpp.
   std::shared_ptr<const ProjectionSpace> space;  ///< Null without positions or a search.
+  std::shared_ptr<const RemovedPairs> removed;   ///< Null if it has all that its rule gives.
+  bool is_dormant = false;  ///< Then it has no connections yet: see changes/rewiring.hpp.
   SynapseType type = 0;
   Receptor receptor = 0;
   Stream stream = 0;
@@ -245,6 +249,8 @@ struct Model {
   std::vector<SynapseTypeSpec> synapse_types;  ///< Type 0 is the built-in static_synapse.
   std::vector<Population> populations;
   std::vector<Projection> projections;
+  Step dormant_until = max_step;  ///< The last step whose spikes do not pass the dormant projections, if any.
+  std::uint64_t rewirings = 0;    ///< How often its connections have changed since it was read.
   std::vector<Stimulus> stimuli;
   /// These send nothing, but come before all Poisson twins, in this order. See branches/twin_trains.hpp.
   std::vector<Stimulus> first_twins;

@@ -30,8 +30,8 @@ class Network {
 
   /// After the model was edited. It replaces neurons().
   void renew(const Renewal& renewal);
-  /// The same for a network that was built for new gains. `recent` has the delivered spikes that may still be
-  /// on their way.
+  /// The same for a network that was built for new gains or connections. `recent` has the delivered spikes
+  /// that may still be on their way.
   void take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent);
   void set_weights(WeightEdit& edit);
   /// Before that, and before a synapse type is edited: see settle_modulated() in the engine.
@@ -51,6 +51,7 @@ class Network {
     double delivered;
   };
 
+  void take_states(Network& old, SourceId source);
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);

@@ -1,5 +1,8 @@
 // How the reference's network follows the changes of a script.
+#include <deque>
+
 #include "simulator/reference/network.hpp"
+#include "simulator/wiring/learning_targets.hpp"
 
 namespace spikemux::sim::reference {
 
@@ -26,22 +29,37 @@ void Network::set_weights(WeightEdit& edit) {
 
 void Network::take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent) {
   neurons_->take_state(*old.neurons_, model_, subset_, renewal);
-  stdp_ = std::move(old.stdp_);
+  if (old.stdp_) stdp_ = std::move(old.stdp_);
   if (stdp_) stdp_->renew(model_, subset_);
+  if (stdp_ && model_.projections.size() > old.model_.projections.size())
+    stdp_->keep_spikes_of(learning_targets(old.model_, subset_.neurons(), LearningProjections::all));
   std::tie(now_, deliveries_, delivery_digest_) = std::tie(old.now_, old.deliveries_, old.delivery_digest_);
   std::tie(passed_, phases_, modulations_) = std::tie(old.passed_, old.phases_, old.modulations_);
   earlier_ = old.take_pending_input(recent);
-  for (SourceId source = 0; source < model_.neurons(); ++source) {
-    SynapseState* state = adjacency_.states_of(source);
-    const SynapseState* old_state = old.adjacency_.states_of(source);
-    for (const Synapse& synapse : adjacency_.synapses_of(source)) {
-      if (has_trace(model_.synapse_types[synapse.type])) state->trace = old_state->trace;
-      if (learns(model_.synapse_types[synapse.type])) state->weight = old_state->weight;
-      if (initial_own(model_.synapse_types[synapse.type]))
-        *adjacency_.own_of(*state) = *old.adjacency_.own_of(*old_state);
-      if (has_state(model_, grid_, synapse.type)) ++state;
-      if (has_state(model_, old.grid_, synapse.type)) ++old_state;
+  for (SourceId source = 0; source < model_.neurons(); ++source) take_states(old, source);
+}
+
+/// The synapses of one type, port and target are removed together, and no new one joins them.
+void Network::take_states(Network& old, SourceId source) {
+  std::map<std::tuple<SynapseType, Port, std::uint32_t>, std::deque<const SynapseState*>> old_states;
+  const SynapseState* next = old.adjacency_.states_of(source);
+  for (const Synapse& synapse : old.adjacency_.synapses_of(source)) {
+    if (has_trace(model_.synapse_types[synapse.type]))
+      old_states[{synapse.type, old.adjacency_.port_of(synapse), synapse.target}].push_back(next);
+    if (has_state(model_, old.grid_, synapse.type)) ++next;
+  }
+  SynapseState* state = adjacency_.states_of(source);
+  for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+    const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
+    const auto alike = old_states.find({synapse.type, adjacency_.port_of(synapse), synapse.target});
+    if (alike != old_states.end() && !alike->second.empty()) {
+      const SynapseState& old_state = *alike->second.front();
+      alike->second.pop_front();
+      state->trace = old_state.trace;
+      if (learns(type)) state->weight = old_state.weight;
+      if (initial_own(type)) *adjacency_.own_of(*state) = *old.adjacency_.own_of(old_state);
     }
+    if (has_state(model_, grid_, synapse.type)) ++state;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "simulator/reference/reference.hpp"
 
 #include "simulator/changes/edit.hpp"
+#include "simulator/changes/rewiring.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/reference/network.hpp"
 #include "simulator/reference/recorders.hpp"
@@ -11,35 +12,41 @@ namespace {
 /// The whole model, as the entries of its log so far have left it.
 class Course {
  public:
-  Course(Model model, bool audit, LogReader* log)
-      : model_(std::move(model)), audit_(audit), log_(log), built_(std::make_unique<Built>(model_, audit)) {
+  Course(Model first, bool audit, LogReader* log)
+      : audit_(audit), log_(log), built_(std::make_unique<Built>(std::move(first), audit)) {
     make_recorders();
   }
 
   reference::Network& network() { return built_->network; }
+  Model& model() { return built_->model; }
 
   void make_step(Step step, const RecordStep& record) {
     if (step == 1) follow_log();
     const std::span<const Spike> fired = network().advance(step);
     network().modulate(fired);
     held_.insert(held_.end(), fired.begin(), fired.end());
-    if (step <= goal_.passed) pass_held(step);
     Unrecorded& own = unrecorded_.emplace_back(Unrecorded{step});
     std::ranges::copy_if(fired, std::back_inserter(own.spikes),
-                         [&](Spike spike) { return is_recorded(model_, spike.source); });
+                         [&](Spike spike) { return is_recorded(model(), spike.source); });
+    if (step <= goal_.passed) pass_held(step);  // which may replace the network
     std::ranges::copy(recorders_->sample(step), std::back_inserter(own.samples));
-    if (step == goal_.last) follow_log();
-    if (step <= goal_.passed || step == model_.last_step) pass_held(step);
+    if (step == goal_.last) {
+      follow_log();
+      if (goal_.is_release()) wake_by(step, model());
+    }
+    if (step <= goal_.passed || step == model().last_step) pass_held(step);
     if (held_.empty()) hand_over(record);
   }
 
  private:
   struct Built {
-    Built(const Model& model, bool audit)
-        : grid(model),
+    Built(Model its_model, bool audit)
+        : model(std::move(its_model)),
+          grid(model),
           network(model, grid, Wiring(model, [](SourceId) { return true; }), reference::Subset(model),
                   audit) {}
 
+    Model model;
     InputGrid grid;
     reference::Network network;
   };
@@ -63,18 +70,29 @@ class Course {
   }
 
   void make_recorders() {
-    recorders_ = std::make_unique<reference::Recorders>(model_, built_->grid, network());
+    recorders_ = std::make_unique<reference::Recorders>(model(), built_->grid, network());
   }
 
   void pass_held(Step now) {
-    network().deliver(held_, has_weight_recorder(model_.recorders) ? &events_ : nullptr);
+    network().deliver(held_, has_weight_recorder(model().recorders) ? &events_ : nullptr);
     network().pass_until(now);
-    if (!goal_.is_release()) {
+    if (!goal_.is_release() || model().dormant_until != max_step) {
       const Step arrived = now - std::min(now, network().adjacency().max_delay());
       recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, arrived, {}, &Spike::step));
       recent_.insert(recent_.end(), held_.begin(), held_.end());
     }
     held_.clear();
+    if (now < model().dormant_until) return;
+    Model woken = model();
+    wake_projections(woken);
+    rebuild(std::move(woken), {});
+    make_recorders();
+  }
+
+  void rebuild(Model edited, const Renewal& renewal) {
+    const std::unique_ptr<Built> old =
+        std::exchange(built_, std::make_unique<Built>(with_widest_sums(std::move(edited)), audit_));
+    network().take_over(old->network, renewal, recent_);
   }
 
   /// Up to its next advance.
@@ -86,7 +104,7 @@ class Course {
         return;
       }
       if (entry->kind == EntryKind::weights) {
-        WeightEdit weights(model_, entry->body);
+        WeightEdit weights(model(), entry->body);
         network().set_weights(weights);
       } else {
         edit(entry->body);
@@ -95,19 +113,19 @@ class Course {
   }
 
   void edit(ByteView text) {
-    Edit edit(model_, text);
+    Edit edit(model(), text);
     if (edit.renewal().synapse_types) network().settle();
-    edit.apply(model_);
     if (edit.needs_build()) {
-      const std::unique_ptr<Built> old = std::exchange(built_, std::make_unique<Built>(model_, audit_));
-      network().take_over(old->network, edit.renewal(), recent_);
+      Model edited = model();
+      edit.apply(edited);
+      rebuild(std::move(edited), edit.renewal());
     } else {
+      edit.apply(model());
       network().renew(edit.renewal());
     }
     make_recorders();
   }
 
-  Model model_;
   bool audit_;
   LogReader* log_;
   std::unique_ptr<Built> built_;

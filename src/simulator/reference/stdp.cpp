@@ -21,6 +21,12 @@ void Stdp::renew(const Model& model, const Subset& subset) {
   slow_countings_ = slow_countings(model, subset.neurons());
 }
 
+void Stdp::keep_spikes_of(const std::vector<bool>& kept) {
+  for (std::size_t neuron = 0; neuron < spikes_.size(); ++neuron) {
+    if (kept.empty() || !kept[neuron]) spikes_[neuron].clear();
+  }
+}
+
 void Stdp::note(Spike spike) {
   std::vector<PastSpike>& past = spikes_[spike.source];
   if (past.empty()) return past.push_back({spike.step, 1, 0});

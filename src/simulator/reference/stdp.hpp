@@ -16,6 +16,8 @@ class Stdp {
 
   /// After the model was edited.
   void renew(const Model& model, const Subset& subset);
+  /// Forgets the spikes of all neurons but those that are `kept`, which may be empty.
+  void keep_spikes_of(const std::vector<bool>& kept);
   /// In step order.
   void note(Spike spike);
 

@@ -2,6 +2,7 @@
 
 #include "simulator/wiring/by_source/by_target.hpp"
 #include "simulator/wiring/kept_edges.hpp"
+#include "simulator/wiring/pair_filter.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
 #include "simulator/wiring/weight_setter.hpp"
 
@@ -22,7 +23,8 @@ class Wiring::Impl {
        const std::function<bool(SynapseType)>& has_type, bool with_drawn)
       : model_(model) {
     for (const Projection& projection : model.projections) {
-      if ((has_type && !has_type(projection.type)) || (projection.by_source && !with_drawn)) {
+      if ((has_type && !has_type(projection.type)) || (projection.by_source && !with_drawn) ||
+          is_absent(projection)) {
         entries_.emplace_back();  // without targets
         continue;
       }
@@ -50,8 +52,9 @@ class Wiring::Impl {
         continue;
       const TargetSlice slice = slice_of(targets, entry.targets);
       if (slice.neurons.empty()) continue;
-      if (detail == Detail::all && !model_.projections[index].gain.set.empty()) {
-        draw_and_set(index, targets, slice, out);
+      const Projection& projection = model_.projections[index];
+      if (projection.removed || (detail == Detail::all && !projection.gain.set.empty())) {
+        draw_and_amend(index, targets, slice, detail, out);
       } else if (entry.edges) {
         entry.edges->write(slice, out);
       } else if (entry.drawn) {
@@ -64,11 +67,17 @@ class Wiring::Impl {
   }
 
  private:
-  void draw_and_set(std::uint32_t index, std::span<const SourceId> targets, const TargetSlice& slice,
-                    BatchWriter& out) const {
-    WeightSetter setter(model_, model_.projections[index], targets);
-    const std::function take = [&](const ConnectionBatch& batch) { out.pass_on(setter.apply(batch)); };
-    const auto own = std::make_unique<BatchWriter>(Detail::all, take);
+  /// For a projection with set weights or removed pairs.
+  void draw_and_amend(std::uint32_t index, std::span<const SourceId> targets, const TargetSlice& slice,
+                      Detail detail, BatchWriter& out) const {
+    const Projection& projection = model_.projections[index];
+    const bool sets = detail == Detail::all && !projection.gain.set.empty();
+    WeightSetter setter(model_, projection, targets);
+    const std::function take = [&](const ConnectionBatch& drawn) {
+      const ConnectionBatch batch = sets ? setter.apply(drawn) : drawn;
+      projection.removed ? write_all_but(*projection.removed, batch, targets, out) : out.pass_on(batch);
+    };
+    const auto own = std::make_unique<BatchWriter>(detail, take);
     if (const Entry& entry = entries_[index]; entry.edges) {
       entry.edges->write(slice, *own);
     } else {

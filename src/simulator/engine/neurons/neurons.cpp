@@ -117,7 +117,7 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
 void Neurons::complete_history(Worker worker) {
   if (!std::exchange(workers_[worker].lacks_history, false)) return;
   add_spikes(network_.share(), results_[worker].fired, *history_, [&](std::uint32_t position, Step step) {
-    if (network_.learning_onto(position) > 0) history_->add(position, step);
+    if (network_.keeps_spikes(position)) history_->add(position, step);
   });
 }
 

@@ -10,8 +10,27 @@
 #include "simulator/engine/rows/row_filer.hpp"
 #include "simulator/engine/rows/row_sorter.hpp"
 #include "simulator/engine/rows/stretch_meter.hpp"
+#include "simulator/wiring/learning_targets.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+std::vector<bool> targets_of_absent_learning(const Model& model, const Placement& placement, Rank rank,
+                                             const Share& share) {
+  if (std::ranges::none_of(model.projections,
+                           [](const Projection& each) { return each.removed || each.is_dormant; }))
+    return {};
+  std::vector<SourceId> neurons(placement.count_on(rank));
+  for (std::uint32_t nth = 0; nth < neurons.size(); ++nth) neurons[nth] = placement.source_at(rank, nth);
+  const std::vector<bool> reached =
+      learning_targets(model, neurons, LearningProjections::with_absent_synapses);
+  std::vector<bool> by_position(share.neurons().size());
+  for (std::size_t nth = 0; nth < reached.size(); ++nth)
+    by_position[share.position_of(neurons[nth])] = reached[nth];
+  return by_position;
+}
+
+}  // namespace
 
 Network::Network(const Model& model, Communicator& communicator, Workers& workers,
                  const EngineOptions& options)
@@ -27,6 +46,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
       learning_onto_(share_.neurons().size()),
+      has_absent_learning_(targets_of_absent_learning(model, placement_, communicator.rank(), share_)),
       owns_onto_(has_own_values(model) ? share_.neurons().size() : 0) {
   std::vector<StretchMeter> stretches(row_types_.size());
   placement_.block_size() > 1 ? build_blocks(workers, options, stretches)

@@ -66,7 +66,11 @@ class Network {
   }
   /// The number of learning synapses onto the neuron at a position.
   std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
-  /// The doubles that those keep: see learned_doubles().
+  /// Whether it has a history: see wiring/learning_targets.hpp.
+  bool keeps_spikes(std::uint32_t position) const {
+    return learning_onto_[position] > 0 || (!has_absent_learning_.empty() && has_absent_learning_[position]);
+  }
+  /// The doubles that its learning synapses keep: see learned_doubles().
   std::uint32_t learned_onto(std::uint32_t position) const {
     return learning_onto_[position] + (owns_onto_.empty() ? 0 : owns_onto_[position]);
   }
@@ -142,7 +146,8 @@ class Network {
   std::vector<SynapseStore> stores_;
   Modulations modulations_{model_};
   std::vector<std::uint32_t> learning_onto_;
-  std::vector<std::uint32_t> owns_onto_;  // empty unless the model has_own_values()
+  std::vector<bool> has_absent_learning_;  // by position; empty unless a script has rewired the model
+  std::vector<std::uint32_t> owns_onto_;   // empty unless the model has_own_values()
   Digest digest_ = 0;
 };
 

@@ -18,9 +18,12 @@ bool BranchItems::are_needed(const Model& model, Step step) {
 
 BranchItems::BranchItems(const Model& model, const Placement& placement, Communicator& communicator,
                          ItemReader& saved)
-    : model_(model), saved_(saved), has_traces_(!spikes_give_input(model)) {
+    : model_(model), saved_(saved), has_traces_(!spikes_give_input(model.origin->model)) {
   const OriginModel& origin = *model.origin;
-  if (std::ranges::all_of(origin.scalings, std::ranges::empty) && !types_change_the_grid(origin.model, model))
+  if (model.rewirings != origin.model.rewirings)
+    rewired_.emplace(origin.model, model, placement, communicator.rank());
+  if (!rewired_ && std::ranges::all_of(origin.scalings, std::ranges::empty) &&
+      !types_change_the_grid(origin.model, model))
     return;
   const auto is_own = [placement, rank = communicator.rank()](SourceId neuron) {
     return placement.rank_of(neuron) == rank;
@@ -32,7 +35,7 @@ BranchItems::BranchItems(const Model& model, const Placement& placement, Communi
 std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placement,
                                                          Communicator& communicator) {
   const Step now = model_.origin->step;
-  SpikesInFlight own(model_, 1);
+  SpikesInFlight own(model_.origin->model, 1);
   own.restart(max_delay_steps);
   Bytes item;
   for (std::uint32_t nth = 0; nth < placement.count_on(communicator.rank()); ++nth) {
@@ -57,6 +60,7 @@ void BranchItems::read(SourceId neuron, Bytes& item) {
 
   std::vector<double> learned = in.array<double>();
   if (synapses_) synapses_->scale(neuron, learned);
+  if (rewired_) learned = rewired_->weights(neuron, learned);
   out.array(learned);
 
   const NeuronShape shape = population_of(model_, neuron).shape();
@@ -66,7 +70,9 @@ void BranchItems::read(SourceId neuron, Bytes& item) {
   state.write(shape, out);
 
   synapses_ ? StoredInput::save_nothing(shape.ports, out) : out.raw(take_pending_input(shape.ports, in));
-  if (has_traces_) copy_traces(in, out);
+  if (!spikes_give_input(model_)) copy_traces(neuron, in, out);
+  // No Modulations stand between, since nothing learns onto a volume_transmitter.
+  if (rewired_ && rewired_->begins_to_keep_spikes(neuron)) out.varint(0);
   if (has_traces_ || !synapses_) out.raw(in.rest());
 }
 
@@ -86,8 +92,9 @@ void BranchItems::set_neuron(SourceId id, SavedNeuron& neuron) const {
 }
 
 /// A source that has not fired has none, and starts from the branch's initial values anyway.
-void BranchItems::copy_traces(ByteReader& in, ByteWriter& out) const {
-  auto traces = read_traces(model_, in);
+void BranchItems::copy_traces(SourceId neuron, ByteReader& in, ByteWriter& out) const {
+  auto traces = has_traces_ ? read_traces(model_, in) : RewiredItems::Traces();
+  if (rewired_) traces = rewired_->traces(neuron, traces);
   out.varint(traces.size());
   for (auto& [type, trace] : traces) {
     if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&model_.synapse_types[type].model)) {

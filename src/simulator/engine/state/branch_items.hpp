@@ -8,6 +8,7 @@
 #include "simulator/dynamics/groups/saved_neuron.hpp"
 #include "simulator/dynamics/input/grid_change.hpp"
 #include "simulator/engine/state/origin_synapses.hpp"
+#include "simulator/engine/state/rewired_items.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::sim {
@@ -24,12 +25,13 @@ class BranchItems final : public ItemReader {
  private:
   std::vector<Volley> gather_spikes_in_flight(const Placement& placement, Communicator& communicator);
   void set_neuron(SourceId id, SavedNeuron& neuron) const;
-  void copy_traces(ByteReader& in, ByteWriter& out) const;
+  void copy_traces(SourceId neuron, ByteReader& in, ByteWriter& out) const;
 
   const Model& model_;
   ItemReader& saved_;
-  bool has_traces_;
-  std::optional<OriginSynapses> synapses_;  ///< If the weights or the grid have changed.
+  bool has_traces_;                         ///< In the origin.
+  std::optional<OriginSynapses> synapses_;  ///< If they, their weights or the grid have changed.
+  std::optional<RewiredItems> rewired_;     ///< Only a script adds or removes synapses.
 };
 
 }  // namespace spikemux::sim

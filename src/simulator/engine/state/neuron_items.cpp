@@ -68,7 +68,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   }
   neurons_.traces().save(position, out);
   network_.modulations().save(network_.model(), neuron, out);
-  if (network_.learning_onto(position) > 0) neurons_.history()->save(position, out);
+  if (network_.keeps_spikes(position)) neurons_.history()->save(position, out);
   if (network_.learning_onto(position) > 0 && has_factors_) factors_.save(position, out);
   if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
   items.add(neuron, item);
@@ -101,7 +101,7 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   neurons_.traces().load(position, in);
   network_.modulations().load(network_.model(), neuron,
                               Modulations::take_stored(network_.model(), neuron, in));
-  if (network_.learning_onto(position) > 0) neurons_.history()->load(position, in);
+  if (network_.keeps_spikes(position)) neurons_.history()->load(position, in);
   if (network_.learning_onto(position) > 0 && has_factors_)
     factors_.load(position, in.raw(RoundFactors::stored_bytes(in.rest())));
   if (keeps_spikes_ && !in.empty()) {

@@ -1,6 +1,7 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
+#include "simulator/model/removed_pairs.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/numerics/expression.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
@@ -111,6 +112,7 @@ class Digester {
     if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
     if (p.old_first) (*this)(std::string_view("old_first"), *p.old_first);
   }
+  void add(const RemovedPairs::Block& block) { (*this)(block.sources, block.targets); }
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
             p.weight, p.delay_ms, p.file.rows, p.file.digest);
@@ -121,6 +123,8 @@ class Digester {
     if (p.by_source) add(std::string_view("by-source"));
     add_receptor(p.receptor);
     if (p.gaps) (*this)(std::string_view("gaps"), p.gaps->sources, p.gaps->targets);
+    if (p.removed)
+      (*this)(std::string_view("without"), p.removed->are_all, p.removed->blocks, p.removed->listed);
     if (p.varying_probability) (*this)(std::string_view("p"), p.varying_probability->whole().digest);
     if (p.space && p.space->digest != 0) (*this)(std::string_view("space"), p.space->digest);
   }

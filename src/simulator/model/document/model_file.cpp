@@ -118,6 +118,10 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   if (!document.quirks().has(Quirk::redrawn_populations)) find_old_places(document, draft.model);
   note_overruled_streams(document, draft.model);
   if (by_source) wire_by_source(draft.model);
+  for (const Projection& each : draft.model.projections) {
+    if (each.by_source && each.removed)
+      throw InputError(each.origin + ": a projection that is drawn by source takes no without");
+  }
   draft.model.file = file;
   draft.model.parsed_bytes = heap_bytes(root);
   draft.model.digest = model_digest(draft.model);

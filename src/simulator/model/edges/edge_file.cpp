@@ -86,12 +86,16 @@ Digest stream_edges(const Model& model, const Projection& projection,
     if (batch.size() == rows_per_batch) pass_on();
     make_edge(row, model, projection, batch.emplace_back());
   };
-  if (model.read_edge_text || has_binary_rows(file.path)) {
+  if (file.listed || model.read_edge_text || has_binary_rows(file.path)) {
     try {
-      read_edge_rows(file.path, file.part, model.read_edge_text, add);
+      if (file.listed) {
+        std::ranges::for_each(*file.listed, add);
+      } else {
+        read_edge_rows(file.path, file.part, model.read_edge_text, add);
+      }
     } catch (const BadRow& error) {
-      throw InputError(
-          fmt::format("{}, row {}: {}", file.path.string(), passed + batch.size(), error.what()));
+      throw InputError(fmt::format("{}, row {}: {}", file.listed ? projection.origin : file.path.string(),
+                                   passed + batch.size(), error.what()));
     }
   } else {
     EdgeText text(file.path, file.part);
@@ -147,7 +151,8 @@ std::vector<RowCount> count_edge_rows(const Model& model) {
   for (const Projection& projection : model.projections) {
     const EdgeFile& file = projection.file;
     const ByteRange part = file.part.value_or(ByteRange());
-    if (projection.rule != Rule::from_file || !counted.emplace(file.path, part.first, part.size).second)
+    if (projection.rule != Rule::from_file || file.listed ||
+        !counted.emplace(file.path, part.first, part.size).second)
       continue;
     const auto count = std::ranges::find(counts, file.path, &RowCount::file);
     (count == counts.end() ? counts.emplace_back(RowCount{file.path}) : *count).rows += file.rows;

@@ -8,6 +8,7 @@
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/defaults.hpp"
 #include "simulator/model/sections/gain.hpp"
+#include "simulator/model/sections/listed_pairs.hpp"
 #include "simulator/model/sections/named_draws.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/receptors.hpp"
@@ -46,7 +47,8 @@ constexpr Named<unsigned> rule_keys[] = {{"indegree", set_of(Rule::fixed_indegre
                                          {"use_on_source", set_of(Rule::pairwise_bernoulli)},
                                          {"file", set_of(Rule::from_file)},
                                          {"ignore_columns", set_of(Rule::from_file)},
-                                         {"part", set_of(Rule::from_file)}};
+                                         {"part", set_of(Rule::from_file)},
+                                         {"rows", set_of(Rule::from_file)}};
 constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
 constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
@@ -54,7 +56,7 @@ constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
 
 Rule read_rule(const Table& table) {
   Names keys = {"name",   "rule", "synapse_type", "allow_autapses", "allow_multapses",
-                "stream", "gain", "rescale",      "receptor_type"};
+                "stream", "gain", "rescale",      "receptor_type",  "without"};
   keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
   for (const auto& [key, rule] : rule_keys) keys.push_back(key);
   if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
@@ -228,7 +230,13 @@ Projection read_projection(const Table& table, const ModelDraft& draft, SharedPo
       rescale->refuse("only learned weights take a rescale; use gain");
     projection.rescaling = read_rescaling(*rescale, draft.model.step_ms);
   }
-  if (projection.rule == Rule::from_file) {
+  if (const auto without = table.find("without")) read_removed_pairs(*without, draft, projection);
+  if (const auto rows = table.find("rows")) {
+    for (const char* key : {"file", "part", "ignore_columns"}) {
+      if (const auto field = table.find(key)) field->refuse(fmt::format("rows leave no use for {}", key));
+    }
+    projection.file.listed = std::make_shared<const std::vector<EdgeRow>>(read_listed_rows(rows->table()));
+  } else if (projection.rule == Rule::from_file) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);
     if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
     if (const auto ignored = table.find("ignore_columns")) {
@@ -289,6 +297,26 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   }
   if (!pools.indexes.empty()) model.last_patches = std::make_shared<LastPatches>();
   for (Projection& projection : model.projections) note_set_weights(model, projection);
+  model.interval_steps = interval_of(model);
+}
+
+void add_projections(std::span<const Table> tables, ModelDraft& draft) {
+  Model& model = draft.model;
+  SharedPools pools;
+  for (const Table& table : tables) {
+    for (const char* key : {"file", "name", "stream"}) {
+      if (const auto field = table.find(key))
+        field->refuse(fmt::format("an added projection takes no {}", key));
+    }
+    Projection& projection = model.projections.emplace_back(read_projection(table, draft, pools));
+    projection.stream = static_cast<Stream>(model.projections.size() - 1);
+    if (projection.rule == Rule::from_file) {
+      survey_edges(model, projection);
+      check_receptors(table, model, projection);
+    }
+    note_set_weights(model, projection);
+  }
+  if (!pools.indexes.empty()) model.last_patches = std::make_shared<LastPatches>();
   model.interval_steps = interval_of(model);
 }
 

@@ -82,7 +82,9 @@ void read_projections(const Table& document, std::span<const Projection> surveye
 Names keys_of_stimulus(std::string_view model);
 Names keys_of_recorder(std::string_view model);
 
-/// These two are for a running model's edits. The first reads all of a stimulus but its model and synapses.
+/// These three are for a running model's edits.
+void add_projections(std::span<const Table> tables, ModelDraft& draft);
+/// Reads all of a stimulus but its model and synapses.
 void read_signal(const Table& table, const Model& model, Stimulus& stimulus);
 double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms);
 /// From its settings.

@@ -67,7 +67,8 @@ WeightChoice choose_synapses(const Model& model, const std::filesystem::path& mo
   std::optional<SynapseType> type;
   if (filter.type) type = synapse_type_named(model, *filter.type);
   std::vector<bool> projections(filter.projections.empty() ? 0 : model.projections.size());
-  const auto names = filter.projections.empty() ? std::vector<std::string>() : projection_names(model_file);
+  auto names = filter.projections.empty() ? std::vector<std::string>() : projection_names(model_file);
+  names.resize(projections.size());  // Those that a script has added have none.
   for (const std::string& word : filter.projections) {
     const std::size_t position = projection_called(word, names);
     const SynapseType own = model.projections.at(position).type;

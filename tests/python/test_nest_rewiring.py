@@ -1,0 +1,245 @@
+"""Connect and Disconnect between a script's Simulates."""
+
+import contextlib
+import itertools
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from live_scripts import (  # noqa: F401
+    SEEDS,
+    assert_equals_reference,
+    kill_a_rank,
+    no_program_is_left,
+    start,
+)
+from rewiring_scripts import Script
+from spikemux.nest import kernel, server
+from spikemux.nest.options import Options
+
+IN_NEST = json.loads((Path(__file__).parents[1] / "data" / "rewiring_in_nest.json").read_text())
+LEARNING = {"synapse_model": "stdp_synapse", "weight": 20.0}
+
+
+def layout(seed):
+    sharing = ["by-source", "by-target", "by-block", "auto"][seed // 2 % 4]
+    return {"processes": 1 + seed % 2, "threads": 1 + seed % 3, "sharing": sharing}
+
+
+def assert_as_in_nest(result, seed):
+    assert result["spikes"] == IN_NEST[seed]["spikes"]
+    for key in ("readings", "V_m"):
+        np.testing.assert_allclose(result[key], IN_NEST[seed][key], rtol=1e-6, atol=1e-5)
+
+
+def last_run(out):
+    nest.ResetKernel()
+    return spikemux.Run(max(out.glob("run-*")))
+
+
+def all_weights(run, projections):
+    return [row for at in range(projections) for row in run.weights(projection=at).tolist()]
+
+
+def firing(size=4, out=None):
+    start(out)
+    return nest.Create("iaf_psc_exp", size, {"I_e": np.linspace(600, 900, size)})
+
+
+@pytest.mark.parametrize("seed", range(len(IN_NEST)))
+def test_a_random_script_gives_what_nest_gives(seed):
+    start(**layout(seed))
+    assert_as_in_nest(Script(nest, seed).play(), seed)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_killed_ranks_change_no_result(seed, tmp_path, monkeypatch):
+    draw, receive, passed = random.Random(seed), server.Server._receive, itertools.count()
+    moments = set(draw.sample(range(2, 50), 4))  # Between two calls, and within replies.
+
+    def may_kill():
+        if next(passed) in moments:
+            kill_a_rank(draw)
+
+    monkeypatch.setattr(server.Server, "_receive", lambda *arguments: may_kill() or receive(*arguments))
+    start(tmp_path, checkpoint_every=[3, "auto"][seed % 3 // 2], **layout(seed))
+    assert_as_in_nest(Script(nest, seed % len(IN_NEST)).play(between=may_kill), seed % len(IN_NEST))
+    assert_equals_reference(last_run(tmp_path).folder)
+
+
+class End(Exception):
+    pass
+
+
+def kept_run(out, seed, actions):
+    """Of a script with random rules that is cut off after so many actions. Also gives the time of that."""
+    passed = itertools.count()
+
+    def may_end():
+        if next(passed) == actions:
+            raise End
+
+    start(out, **layout(seed))
+    with contextlib.suppress(End):
+        Script(nest, seed, noisy=True).play(between=may_end)
+    time_ms = nest.biological_time
+    return last_run(out), time_ms
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_resume_branch_and_the_reference_follow_the_log(seed, tmp_path):
+    run, time_ms = kept_run(tmp_path / "kept", seed, random.Random(seed).randrange(2, 16))
+    assert_equals_reference(run.folder)
+    end = {"duration": round(time_ms + 40, 1), "progress": False}
+    branch = spikemux.branch(run, tmp_path / "branch", threads=2, **end)
+    spikemux.resume(run, processes=3, **end)
+    assert_equals_reference(run.folder, "--duration", f"{end['duration']:.1f}")
+    assert spikemux.compare(run.folder, branch.folder)
+    projections = (branch.folder / "model" / "model.toml").read_text().count("[[projection]]")
+    assert all_weights(branch, projections) == all_weights(run, projections)
+
+
+def test_a_kept_run_lists_the_connections_that_the_script_has_left(tmp_path):
+    neurons = firing(12, tmp_path)
+    nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 5}, LEARNING)
+    nest.Connect(neurons, neurons, syn_spec={"weight": -2.0})
+    nest.Simulate(50)
+    nest.Disconnect(nest.GetConnections(neurons[:4], neurons[2:9]))
+    nest.Connect(np.array([3, 1]), np.array([5, 6]), "one_to_one", LEARNING | {"weight": [7.0, 8.0]})
+    nest.Simulate(50)
+    neurons.I_e = -1000.0  # A kept run's weights would include the spikes of the last slice.
+    nest.Simulate(5)
+    nest.Disconnect(neurons[10], neurons[11])  # Both of these reach the run after its last step.
+    nest.Connect(neurons[:2], neurons[:2], syn_spec={"weight": 3.0})
+    found = nest.GetConnections().get(["source", "target", "weight"])
+    listed = sorted(row[:3] for row in all_weights(last_run(tmp_path), 4))
+    np.testing.assert_allclose(listed, sorted(zip(*found.values(), strict=True)), rtol=1e-7)
+
+
+@pytest.mark.parametrize("end_ms", [6.0, 5.5])
+def test_spikes_under_way(end_ms):
+    """One that has passed its synapse arrives. Those of the last slice pass neither an old nor a new one."""
+    start()
+    source, old, new = parrots = nest.Create("parrot_neuron", 3)
+    generator = nest.Create("spike_generator", params={"spike_times": [3.5, 4.3, 4.8, 5.5]})
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(generator, source)
+    nest.Connect(source, old, syn_spec={"delay": 3.0})
+    nest.Connect(parrots[1:], recorder)
+    nest.Simulate(end_ms)
+    nest.Disconnect(source, old)
+    nest.Connect(source, new, syn_spec={"delay": 2.0})
+    nest.Simulate(10)
+    assert recorder.events["times"].tolist() == pytest.approx([7.5, 8.5])
+    assert recorder.events["senders"].tolist() == [2, 3]
+
+
+def test_new_connections_stand_last_until_their_slice_has_ended():
+    neurons = firing(3)
+    nest.Connect(neurons[1:], neurons[1:])
+    nest.Simulate(3)
+    nest.Connect(neurons[:2], neurons[0])
+    assert nest.GetConnections().source == [2, 2, 3, 3, 1, 2]
+    nest.Simulate(0.5)
+    assert nest.GetConnections().source == [1, 2, 2, 2, 3, 3]
+
+
+def test_one_of_many_short_lists_is_removed_and_made_again():
+    """They share a projection."""
+    neurons = firing(40)
+    for source, target in zip(neurons, list(neurons)[::-1], strict=True):
+        nest.Connect(source, target, syn_spec={"weight": [[5000.0]]})
+    neurons[20:].I_e = 0
+    nest.Simulate(1)
+    nest.Disconnect(nest.GetConnections(neurons[:3]))
+    nest.Disconnect(neurons[3], neurons[36])
+    nest.Connect(neurons[0], neurons[39], syn_spec={"weight": 5000.0})
+    nest.Simulate(30)
+    assert (np.array(neurons[34:].t_spike) > 0).tolist() == [True, True, False, False, False, True]
+
+
+def test_a_weight_recorder_sees_later_connections():
+    neurons, recorder = firing(2), nest.Create("weight_recorder")
+    nest.CopyModel("stdp_synapse", "seen", {"weight_recorder": recorder})
+    nest.Connect(neurons[0], neurons[1], syn_spec="seen")
+    nest.Simulate(20)
+    nest.Connect(neurons[1], neurons[0], syn_spec="seen")
+    nest.Simulate(20)
+    events = recorder.events
+    assert events["senders"].tolist() == [1, 2, 1, 2, 1, 2]
+    np.testing.assert_allclose(
+        events["weights"],
+        [0.9916054298, 1.0, 2.3146335694, 1.8546099281, 3.3274263723, 2.9778822701],
+        rtol=1e-9,
+    )
+
+
+@pytest.mark.parametrize(
+    ("call", "error", "message"),
+    [
+        ("nest.Connect(n, n, syn_spec={'delay': 0.9})", nest.NESTError, "from 1.0 to 5.0 ms, not 0.9"),
+        ("nest.Connect(n, n, syn_spec={'delay': 5.1})", nest.NESTError, "from 1.0 to 5.0 ms, not 5.1"),
+        ("nest.Disconnect(n[0], n[1], syn_spec='stdp_synapse_hom')", nest.NESTError, "from 1 to 2"),
+        ("nest.Disconnect(n, n[:2])", nest.NESTError, "one_to_one"),
+        ("nest.Disconnect(n)", TypeError, "two NodeCollections"),
+        ("nest.Disconnect(n[0], n[0])", spikemux.UnsupportedError, "only some of the static_synapse"),
+        ("nest.Disconnect(n[0], nest.Create('spike_recorder'))", spikemux.UnsupportedError, "spike_recorder"),
+        ("nest.Connect(n, n, syn_spec='stdp_nn_symm_synapse')", spikemux.UnsupportedError, "earlier spikes"),
+        ("nest.Connect(n, n, syn_spec=LEARNING | {'Kplus': 1.0})", spikemux.UnsupportedError, "a Kplus"),
+        ("nest.Connect(n, n, syn_spec=LEARNING | {'delay': 2.1})", spikemux.UnsupportedError, "forgotten"),
+    ],
+)
+def test_a_refused_call_changes_nothing(call, error, message):
+    def potentials(between):
+        n = firing()
+        nest.Connect(n, n, syn_spec=LEARNING)
+        nest.Connect(n, n, syn_spec={"delay": 5.0})
+        nest.Connect(n, n, "one_to_one")
+        nest.Simulate(20)
+        between(n)
+        nest.Simulate(20)
+        return n.V_m, nest.num_connections
+
+    def refuse(n):
+        with pytest.raises(error, match=message):
+            eval(call, globals() | {"n": n})
+
+    assert potentials(refuse) == potentials(lambda n: None)
+
+
+def test_a_removed_connection_has_no_values_but_the_others_of_its_collection_do():
+    neurons = firing()
+    nest.Connect(neurons, neurons, syn_spec=LEARNING)
+    nest.Simulate(40)
+    found = nest.GetConnections()
+    weights = found.weight
+    found[:5].disconnect()
+    assert found[5:].weight == weights[5:] == nest.GetConnections().weight
+    with pytest.raises(spikemux.UnsupportedError, match="Disconnect has removed"):
+        found.get("weight")
+
+
+def test_the_first_triplet_rule_cannot_join_other_learning():
+    neurons = firing()
+    nest.Connect(neurons, neurons, syn_spec=LEARNING)
+    nest.Simulate(10)
+    nest.Connect(neurons, neurons, syn_spec="stdp_triplet_synapse")
+    with pytest.raises(spikemux.InputError, match="have not kept its second trace"):
+        nest.Simulate(10)
+    assert nest.biological_time == 10
+
+
+@pytest.mark.parametrize(
+    ("option", "message"), [("wiring", "--wiring by-source"), ("write_model", "--write-model")]
+)
+def test_options_that_allow_no_later_connect(option, message, tmp_path):
+    kernel.start(Options(**{option: "by-source" if option == "wiring" else tmp_path / "model.toml"}))
+    neurons = nest.Create("iaf_psc_exp", 2)
+    nest.Connect(neurons, neurons)
+    nest.Simulate(1)
+    with pytest.raises(spikemux.UnsupportedError, match=message):
+        nest.Connect(neurons, neurons)
