@@ -23,7 +23,7 @@ The figures are single runs of 0.9.0's programs on a loaded machine, so compare 
 | With the checks for undefined behaviour, the program has 112 MB of data, which each start relocated. | It is linked with `-no-pie`. | `status` costs 131 ms in place of 243. Two files of the command line's tests went from 75 to 53 CPU seconds. |
 | `ctest` gives a free slot to the first test that fits, so one that needs two waits to the end. The list of long tests named a suite that had been renamed. | Long tests with two slots start before all others. They passed at a load of 70 to 90. | The tails of the first table. |
 | Five C++ folders start no thread, as `strace` showed. | The thread stage neither builds nor runs them. | 305 s of tests. |
-| Those folders and the simulation of generations have the two longest tests of the address stage, and no real timeouts. | They run in four slots beside the release stage, which leaves 14 cores idle on average. | About 750 s of tests leave the address stage. |
+| Those folders and the simulation of generations have the two longest tests of the address stage, and no real timeouts. | They run in four slots beside the release stage, which leaves 14 cores idle on average. | 600 s of tests leave the address stage. |
 | Every new file of the command line's tests ran under both sanitizers. | Two lists name those that do. Each test of 21 files had only skipped itself there. | 715 s of tests under the thread sanitizer, and 305 s under the other. |
 | The tests now cost less for each slot. | The sanitized stages get 24 slots in place of 21. | An eighth, by arithmetic. |
 | The linters ran one after the other, and after the cross-build. | All run side by side. | About 40 s, by arithmetic. |
@@ -34,7 +34,7 @@ These figures predict 100 s for warm builds, 280 s for the release stage and 240
 
 ## Not done
 
-- **A cold build** still takes about nine minutes more. The cross-build alone is 2,300 CPU seconds, and the sanitizers' builds take more. Precompiled headers and unity builds were not tried: the first need `ccache`'s sloppy mode, and the second would spoil its hits.
+- **A cold build** last took about nine minutes, and is hardly shorter now. The cross-build alone is 2,300 CPU seconds, and the sanitizers' builds take more. Precompiled headers and unity builds were not tried: the first need `ccache`'s sloppy mode, and the second would spoil its hits.
 - **`-fsanitize-undefined-trap-on-error`** should remove most of those 112 MB, but it drops the check of virtual pointers and the messages. It was not measured.
 - **More slots for the release stage.** It is bound by slots, not by cores, so 40 would save up to 55 s. But the tests that measure speeds would then run 13 at a time in place of 10.
 - **Choosing the sanitized files by coverage.** They were chosen by their subjects. A killed process writes no counts, and most fault tests kill some.

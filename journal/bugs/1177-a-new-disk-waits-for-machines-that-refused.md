@@ -9,4 +9,4 @@ it prints their reason, but waits until `--timeout` and exits with status 3. No 
 
 **Not tried.** The leader could refuse in the terms if they told the model's step.
 
-**Test.** `a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others` in `tests/cli/test_tried_backups.py` is a strict expected failure.
+**Test.** `a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others` in `tests/cli/machines/test_slow_starts.py` is a strict expected failure.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet; [the options](../witness.md#sleepers) that keep to the stated room need a new format or give up the checkpoint before.
 
-**Test.** `Retention.ARewritingThatLacksACopyDoesNotDisplaceItsSource` allows the fourth checkpoint only where a witness has named the rewriting.
+**Test.** `Retention.ARewritingThatLacksACopyDoesNotDisplaceItsSource` allows the fourth checkpoint only where a witness has named the rewriting. `Retention.ASecondRecoveryKeepsToTheStatedRoom` is a strict expected failure.

@@ -8,4 +8,4 @@
 
 **Still open.** The manual states it. The other machines could renew the record too, but all of them would then need to reach the witness, and a move would wait for their timeout.
 
-**Test.** None. `a_restarted_rank_cannot_win_the_run_back` in `tests/cli/witness/test_witness.py` shows that the displaced run ends with status 3.
+**Test.** `nor_a_run_that_waits_for_its_first_machine` in `tests/cli/witness/test_witness.py` is a strict expected failure. `a_restarted_rank_cannot_win_the_run_back` shows that the displaced run ends with status 3.

@@ -48,4 +48,4 @@ int main(int argc, char** argv) {
 ```
 
 **Test.** `tests/cli/jobs/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
-`a_rank_that_never_leaves_mpi_ends_the_job`.
+`a_rank_that_never_leaves_mpi_ends_the_job`. `a_rank_that_never_starts_mpi_is_named` is a strict expected failure.

@@ -2,6 +2,7 @@
 #include "checkpoint/files/names.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -92,6 +93,20 @@ class Retention : public ToyRun {
       fs::copy(backup.path(), scratch.path(), fs::copy_options::recursive);
       body(path);
     }
+  }
+
+  /// The first leaves a rewriting that lacks a copy, and a disk is lost after the second.
+  void interrupt_two_recoveries() {
+    finish(4, 2, 40);
+    crash_in_the_load(2, 2, 60);
+    for (const Path& each : checkpoints(1)) {
+      if (each.filename().string().find("parts2") != std::string::npos) fs::remove(each / "copy0.state");
+    }
+    before_disk = [](std::string_view, const Path& path) {
+      if (path.stem().extension() == ".state") throw Fault("killed");
+    };
+    EXPECT_THAT(run_all(3, 2, 60)[0].error, testing::HasSubstr("killed"));
+    fs::remove_all(folder(0));
   }
 };
 
@@ -202,20 +217,24 @@ TEST_F(Retention, ARewritingThatLacksACopyDoesNotDisplaceItsSource) {
     SCOPED_TRACE(is_named);
     if (!is_named) do_without_witness();
     folder_of = [=](Machine machine) { return is_named ? machine : 10 + machine; };
-    finish(4, 2, 40);
-    crash_in_the_load(2, 2, 60);
-    for (const Path& each : checkpoints(1)) {
-      if (each.filename().string().find("parts2") != std::string::npos) fs::remove(each / "copy0.state");
-    }
-    before_disk = [](std::string_view, const Path& path) {
-      if (path.stem().extension() == ".state") throw Fault("killed");
-    };
-    EXPECT_THAT(run_all(3, 2, 60)[0].error, testing::HasSubstr("killed"));
-    fs::remove_all(folder(0));
+    interrupt_two_recoveries();
     allow_room_for(is_named ? 4 : 3);
     EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
     EXPECT_THAT(kept_steps(1), ElementsAre(40, 60));
   }
+}
+
+TEST_F(Retention, ASecondRecoveryKeepsToTheStatedRoom) {
+  interrupt_two_recoveries();
+  std::atomic<bool> has_a_fourth = false;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || path.stem().extension() != ".state") return;
+    const std::vector<std::string> names = disk.list(path.parent_path().parent_path());
+    if (checkpoint::parse_all<checkpoint::CheckpointId>(names).size() > 3) has_a_fourth = true;
+  };
+  EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
+  before_disk = [](std::string_view, const Path&) {};
+  SKIP_AS_OPEN_BUG(1385, has_a_fourth.load(), true);
 }
 
 // Without a witness, the saver may yet wake and mark it, and the first recovery may yet wake and remove it.

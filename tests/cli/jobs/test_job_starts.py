@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
 from mpi import HERE, MPICH, MPIEXEC, OPEN_MPI, container, needs_mpi, needs_mpich
 from slurm import RUN, start_task
@@ -37,6 +38,16 @@ def test_a_rank_that_never_starts_mpi_ends_the_job(lab):
     job, _ = mpirun_with(lab, 0, "kill -STOP $$", *RUN, "--timeout", 1)
     assert job.end() != 0
     assert "waiting for all 3 ranks to start MPI" in job.log and "waited" in job.log
+
+
+@needs_mpi
+@open_bug(94, "a rank that is missing inside MPI's own calls is not named")
+def test_a_rank_that_never_starts_mpi_is_named(lab):
+    job, _ = mpirun_with(lab, 2, "kill -STOP $$", *RUN, "--timeout", 1)
+    assert job.end() != 0
+    said = re.findall("^spikemux.*", job.log, re.MULTILINE)
+    assert any("waited" in line for line in said)
+    demand(any(re.search(r"\b(rank|process) 2\b", line) for line in said), job.log)
 
 
 @needs_mpi

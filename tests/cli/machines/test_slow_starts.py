@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from cluster import Cable, Cluster
 from gates import Gates, model_in, needs_gates
+from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, send, until
 
 
@@ -212,3 +213,18 @@ def test_a_machine_that_comes_back_late_and_hangs_is_evicted_in_time(lab, monkey
         )
         reached()
         runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
+
+
+@needs_gates
+@open_bug(1177, "a new disk waits for the model of machines that have refused the command")
+def test_a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others(lab, monkeypatch):
+    cluster = Cluster(lab, 2).run_until(50)
+    cluster.folders[1] = "new"
+    gates = Gates(lab, monkeypatch)
+    holder = cluster.resume(0, "--duration", 10)
+    holder.when_logged("waiting for")
+    with gates.closed("mkdir", "new/model."):
+        new = cluster.resume(1, "--duration", 10, "--timeout", 3)
+        assert holder.end() == 2 and "already saved" in holder.log
+    assert new.end() in (2, 3)
+    demand(new.end() == 2, new.log)
