@@ -66,6 +66,11 @@ struct Past {
   /// Replayer::keep_since() asked for.
   ItemReader* end = nullptr;
   const Past* next = nullptr;  ///< Only outside a run: the following stage.
+  /// Only in a LiveMove, which has one stage. The sources for which it holds need no replay: `base` has their
+  /// items without slices, and `present` their whole ones of `step`. A move's stage without steps is not
+  /// collective.
+  std::function<bool(SourceId)> has_stayed = {};
+  ItemReader* present = nullptr;
 };
 
 /// What an application adds to its Simulation if much of its state is an exact function of an earlier state
@@ -82,6 +87,8 @@ class Replayer {
   /// of save_brief() and save_slices(), and find it in Past::end. This comes before each of those two, and
   /// before each advance() that may have to be replayed.
   virtual void keep_since(Step /*step*/) {}
+  /// Until the next load or reset, one may also start at this step, whatever keep_since() says later.
+  virtual void keep_also_since(Step /*step*/) {}
 
   /// Collective: as Simulation::save(), without the replayable state.
   virtual void save_brief(ItemWriter& items) = 0;

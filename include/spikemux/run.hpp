@@ -41,6 +41,7 @@ class ItemReader {
   virtual Totals totals() const { return {}; }
 };
 
+class LiveMove;
 class PortionedSimulation;
 
 /// What the application implements. All calls come from the thread that called run().
@@ -83,6 +84,8 @@ class Simulation {
   /// For an application with state that follows from the spikes: see replay.hpp. Asked after connect(), and
   /// null on all processes or on none.
   virtual Replayer* replayer() { return nullptr; }
+  /// The one that is under way, or that the last connect() has confirmed: see live_move.hpp.
+  virtual LiveMove* live_move() { return nullptr; }
   /// For an application that learns on the way where its run ends: the run finishes at this step, if that is
   /// before RunOptions::last_step. It may change in reset(), load() and advance(), alike on all processes. An
   /// advance() in which it falls makes only the steps up to it, and at least one.

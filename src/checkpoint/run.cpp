@@ -9,6 +9,7 @@
 #include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/interval_loop.hpp"
+#include "checkpoint/moving/live_move.hpp"
 #include "checkpoint/recovery/branch_start.hpp"
 #include "checkpoint/recovery/origin.hpp"
 #include "checkpoint/witness/run_witness.hpp"
@@ -79,6 +80,7 @@ class Runner {
         throw StepPassed(*passed);
       }
       if (damage) distrust(*damage);
+      if (LiveMove* move = simulation_.live_move()) move->impl().give_up();
       recovery_.recoveries = so_far_.result.recoveries + 1;
       if (so_far_.first_interval) recovery_.reported.saved = so_far_.result.last_saved_step;
       observer_.on_rollback();

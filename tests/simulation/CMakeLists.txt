@@ -41,11 +41,12 @@ math(EXPR plots "${seeds} / 3")
 add_test(NAME simulation.RewritingsLoseNoReportedStep COMMAND fault_simulation --first 3000000000 --count ${plots})
 math(EXPR adoptions "${seeds} / 10")
 add_test(NAME simulation.KeepsThemWhileShardsMove COMMAND fault_simulation --first 1500000000 --count ${adoptions})
+add_test(NAME simulation.KeepsThemInLiveMoves COMMAND fault_simulation --first 1125000000 --count ${adoptions})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
                      simulation.HistoriesLoseNoReportedStep simulation.RewritingsLoseNoReportedStep
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
-                     simulation.KeepsThemWhileShardsMove
+                     simulation.KeepsThemWhileShardsMove simulation.KeepsThemInLiveMoves
                      simulation.KeepsThemWithLongRecords simulation.KeepsThemWithLongRecordsAndSlices
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

@@ -4,6 +4,7 @@ namespace spikemux::simulation {
 namespace {
 
 constexpr std::uint32_t vote_move = 1U << 30;
+constexpr std::uint32_t vote_under_way = 1U << 29;
 
 bool is_in(Slices slices, SourceId id) { return (slices >> mix(id) % slice_count & 1) != 0; }
 
@@ -53,16 +54,56 @@ Host::Host(const Model& model, Communicator& communicator, const ExchangeOptions
   build();
 }
 
-void Host::build() {
-  moves_built_ = moves_;
-  const auto rank_of = [&](SourceId id) {
-    const std::uint64_t drawn = mix(mix(moves_) + id);
+Placement Host::placement_after(std::uint64_t moves) const {
+  const Rank processes = communicator_.size();
+  const auto anywhere = [&](SourceId id) {
+    const std::uint64_t drawn = mix(mix(moves) + id);
     const bool stays = model_.has_shards && mix(drawn) % 8 != 0;
-    return stays ? first_placement_.rank_of(id) : drawn % communicator_.size();
+    return stays ? first_placement_.rank_of(id) : drawn % processes;
   };
-  if (moves_ > 0) options_.placement = Placement::custom(model_.neurons, communicator_.size(), rank_of);
+  // In each move, some ranks give and the others take. In every fourth, all keep their neurons.
+  const auto one_way = [&](SourceId id) {
+    Rank rank = first_placement_.rank_of(id);
+    for (std::uint64_t move = 1; move <= moves; ++move) {
+      const auto gives = [&](Rank each) {
+        return move % 4 != 0 && mix(mix(model_.seed + move) + each) % 2 == 0;
+      };
+      const auto other = static_cast<Rank>(mix(mix(move) + id) % processes);
+      if (gives(rank) && !gives(other)) rank = other;
+    }
+    return rank;
+  };
+  if (moves == 0) return first_placement_;
+  return model_.has_live_moves ? Placement::custom(model_.neurons, processes, one_way)
+                               : Placement::custom(model_.neurons, processes, anywhere);
+}
+
+/// On an unchanged placement some build anew too, as if for other workers.
+bool Host::must_rebuild() const {
+  return is_moving() && (!model_.has_live_moves || mix(moves_ + communicator_.rank()) % 2 == 0 ||
+                         placement_after(moves_).digest() != options_.placement.digest());
+}
+
+void Host::follow_live_move(Step step, const Ballot& tally) {
+  if (leaving_) {
+    leaving_->add(fired_);
+    if (!is_moving() && (tally.any & vote_under_way) == 0) ++moves_;
+  } else if (!is_moving() && ((tally.any & vote_move) != 0 || mix(model_.seed + step) % 6 == 0)) {
+    const bool has_memory = mix(mix(model_.seed - step) + communicator_.rank()) % 50 != 0;
+    leaving_ = LiveMove::begin(communicator_, *this, step, options_.placement, placement_after(moves_ + 1),
+                               has_memory);
+    if (!leaving_) ++moves_;
+  }
+}
+
+void Host::prepare_to_go_on(Step step) {
+  if (leaving_) leaving_->set_aside(*this, step, must_rebuild());
+}
+
+void Host::build() {
+  options_.placement = placement_after(moves_);
   exchange_.emplace(communicator_, worker_, options_);
-  neurons_.resize(options_.placement.count_on(communicator_.rank()));
+  neurons_.assign(options_.placement.count_on(communicator_.rank()), {});
   ids_.clear();
   for (std::uint32_t i = 0; i < neurons_.size(); ++i) {
     ids_.push_back(options_.placement.source_at(communicator_.rank(), i));
@@ -87,7 +128,11 @@ void Host::wire() {
 Digest Host::connect() {
   witness_.on_connect();
   moves_ = all_reduce(communicator_, Channel::main, {moves_}, Reduction::max)[0];
-  if (is_moving()) build();
+  if (model_.has_live_moves)
+    arriving_ =
+        LiveMove::confirm(communicator_, std::move(leaving_), placement_after(moves_), must_rebuild());
+  if (must_rebuild()) build();
+  moves_built_ = moves_;
   exchange_->connect();
   return model_.seed;
 }
@@ -116,14 +161,16 @@ void Host::save_slices(Slices slices, ItemWriter& items) {
 }
 
 void Host::replay(const Past& past) {
+  const auto has_stayed = [&](SourceId id) { return past.has_stayed && past.has_stayed(id); };
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    ItemReader* const items = has_stayed(ids_[i]) ? past.present : past.base;
     if (is_in(past.stored, ids_[i]))
-      neurons_[i].learned = past.base != nullptr ? read_neuron(*past.base, ids_[i]).learned : 0;
+      neurons_[i].learned = items != nullptr ? read_neuron(*items, ids_[i]).learned : 0;
   }
   std::vector<Step> steps;
   for (witness_.on_replay(); const SpikeTrains* spikes = past.next_spikes(); witness_.on_replay()) {
     for (std::uint32_t i = 0; i < ids_.size(); ++i) {
-      if (!is_in(past.needed, ids_[i])) continue;
+      if (!is_in(past.needed, ids_[i]) || has_stayed(ids_[i])) continue;
       for (const SourceId source : model_.sources_of(ids_[i])) {
         spikes->read(source, steps);
         for (const Step step : steps) Model::learn(neurons_[i], {step, source});
@@ -174,9 +221,12 @@ Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& recor
   }
   record.insert(record.end(), fired_.begin(), fired_.end());
   if (witness_.wants_move()) ballot.any |= vote_move;
+  if (leaving_ && !leaving_->has_arrived()) ballot.any |= vote_under_way;
+  arriving_.reset();
   const Ballot tally = exchange(interval, fired_, ballot);
-  if ((tally.any & vote_move) != 0) ++moves_;
+  if (!model_.has_live_moves && (tally.any & vote_move) != 0) ++moves_;
   arrive_at(interval.last);
+  if (model_.has_live_moves) follow_live_move(interval.last, tally);
   return tally;
 }
 
@@ -205,6 +255,7 @@ Ballot Host::exchange(Interval interval, std::span<const Spike> fired, Ballot ba
 
 void Host::close() {
   witness_.on_close();
+  if (leaving_) leaving_->end_sending();
   exchange_->close();
 }
 

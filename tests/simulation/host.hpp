@@ -3,6 +3,7 @@
 
 #include "simulation/model.hpp"
 #include "spikemux/exchange.hpp"
+#include "spikemux/live_move.hpp"
 
 namespace spikemux::simulation {
 
@@ -31,6 +32,8 @@ class Host final : public Simulation, Replayer {
 
   /// Whether the run should stop, for the next connect() to move neurons.
   bool is_moving() const { return moves_ > moves_built_; }
+  /// When run() has stopped for that.
+  void prepare_to_go_on(Step step);
   /// To the witness, as that of `step`.
   void show_state(Step step);
 
@@ -44,6 +47,7 @@ class Host final : public Simulation, Replayer {
   Totals totals() const override { return totals_; }
   Digest history(Step step) const override { return witness_.history(step); }
   Replayer* replayer() override { return model_.is_replayable ? this : nullptr; }
+  LiveMove* live_move() override { return leaving_ ? leaving_.get() : arriving_.get(); }
 
  private:
   struct Visitor;
@@ -63,6 +67,10 @@ class Host final : public Simulation, Replayer {
   void load_brief(Step step, ItemReader& items) override;
   void make_whole(ItemReader& brief, ItemWriter& whole) override;
 
+  Placement placement_after(std::uint64_t moves) const;
+  bool must_rebuild() const;
+  /// Counts a move once it needs only the stop.
+  void follow_live_move(Step step, const Ballot& tally);
   void build();
   void wire();
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot);
@@ -86,6 +94,8 @@ class Host final : public Simulation, Replayer {
   std::vector<std::uint32_t> target_of_slot_;
   std::vector<Spike> fired_;
   Totals totals_;
+  std::unique_ptr<LiveMove> leaving_;
+  std::unique_ptr<LiveMove> arriving_;
 };
 
 }  // namespace spikemux::simulation

@@ -44,6 +44,7 @@ struct Model {
   bool has_slices = false;        ///< Whether they may hold a part of it.
   bool has_racks = false;         ///< Whether a lost disk takes those of the next machines with it.
   bool has_shards = false;        ///< Whether an eviction or a move leaves most neurons where they are.
+  bool has_live_moves = false;    ///< Whether neurons often move, and what they have learned goes ahead.
   bool has_long_record = false;   ///< Whether its few spikes are spread and checked as a long record is.
 };
 

@@ -131,14 +131,13 @@ void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
   ByteWriter(list).array(scratch);
 }
 
-LogGatherer::LogGatherer(const Context& context, const SpikeLog& log, StepRange range)
-    : context_(context), rest_(range) {
-  const std::uint64_t bytes =
-      all_reduce(context.communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
+LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range)
+    : communicator_(communicator), placement_(log.placement()), rest_(range) {
+  const std::uint64_t bytes = all_reduce(communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
   const std::uint64_t turns =
-      1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, context.placement.sources()));
+      1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, placement_.sources()));
   steps_at_once_ = static_cast<Step>((range.last - log.anchor() + turns - 1) / turns);
-  for (std::uint32_t index = 0; index < context.placement.count_on(context.rank()); ++index) {
+  for (std::uint32_t index = 0; index < placement_.count_on(communicator.rank()); ++index) {
     cursors_.emplace_back(log.train(index), log.anchor());
   }
 }
@@ -151,11 +150,10 @@ const SpikeTrains* LogGatherer::next() {
   Bytes own;
   Bytes scratch;
   for (TrainCursor& cursor : cursors_) cursor.copy(steps, own, scratch);
-  std::vector<Bytes> lists = context_.communicator.all_gather(Channel::main, std::move(own));
-  trains_.emplace(steps, context_.placement.sources());
+  std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(own));
+  trains_.emplace(steps, placement_.sources());
   for (Rank rank = 0; rank < lists.size(); ++rank) {
-    trains_->add(std::move(lists[rank]),
-                 [&](std::uint32_t nth) { return context_.placement.source_at(rank, nth); });
+    trains_->add(std::move(lists[rank]), [&](std::uint32_t nth) { return placement_.source_at(rank, nth); });
   }
   return &*trains_;
 }

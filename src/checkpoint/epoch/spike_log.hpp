@@ -19,6 +19,7 @@ class SpikeLog {
   /// From this process's stored brief items.
   SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stored);
 
+  const Placement& placement() const { return placement_; }
   Step anchor() const { return anchor_; }
   std::uint64_t bytes() const {
     file_all();
@@ -87,12 +88,13 @@ class TrainCursor {
 class LogGatherer {
  public:
   /// Collective, as is next().
-  LogGatherer(const Context& context, const SpikeLog& log, StepRange range);
+  LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range);
   /// Null after the last.
   const SpikeTrains* next();
 
  private:
-  const Context& context_;
+  Communicator& communicator_;
+  const Placement& placement_;
   StepRange rest_;
   Step steps_at_once_;
   std::vector<TrainCursor> cursors_;

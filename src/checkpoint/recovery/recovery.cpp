@@ -8,6 +8,7 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/moving/live_move.hpp"
 #include "checkpoint/record/restoring.hpp"
 #include "checkpoint/recovery/chain_mending.hpp"
 #include "checkpoint/recovery/chain_spreading.hpp"
@@ -185,6 +186,24 @@ void restore_first(const Context& context, const CleanUp& clean_up, const Replay
   clean_up.remove_outdated(start);
 }
 
+/// Whether a move has kept in memory what the `choice` would have to replay. Any other frees its memory.
+bool is_in_memory(Simulation& simulation, const CheckpointChoice& choice) {
+  LiveMove* const move = simulation.live_move();
+  if (move == nullptr) return false;
+  if (choice.parts.anchor && move->impl().leads_to(choice.step())) return true;
+  move->impl().give_up();
+  return false;
+}
+
+/// A live move shows that nothing has failed since the run last built on the links, and it reads none.
+std::vector<PartSurvey> with_checks_unless(bool is_live, std::span<const PartSurvey> found) {
+  std::vector<PartSurvey> links(found.begin(), found.end());
+  for (PartSurvey& link : links) {
+    if (is_live) link.unchecked.clear();
+  }
+  return links;
+}
+
 void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
           const LinkFiles& links, StartingPoint& start) {
   const CheckpointId id = start.checkpoint.value().id;
@@ -193,9 +212,18 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   start.counts = part.counts();
   if (!part.anchor()) return simulation.load(id.step, part);
   Replayer& host = replayer_of(simulation);
-  time_replay(context, choice, start,
-              [&] { start.log = replay_log(context, host, part, choice.parts.chain, choice.replay, links); });
   WithoutTrains items(part);
+  if (is_in_memory(simulation, choice)) {
+    Step replayed = 0;
+    time_replay(context, choice, start,
+                [&] { replayed = simulation.live_move()->impl().restore(host, items); });
+    start.replayed_steps = replayed;
+    start.log.emplace(context.placement, context.rank(), part.anchor().value(), part);
+  } else {
+    time_replay(context, choice, start, [&] {
+      start.log = replay_log(context, host, part, choice.parts.chain, choice.replay, links);
+    });
+  }
   host.load_brief(id.step, items);
 }
 
@@ -240,7 +268,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   }
 
   const bool needs_state = !spares_simulating(summary, options);
-  if (choice.parts.anchor && needs_state && choice.replays_after() < choice.step() &&
+  const bool is_live = is_in_memory(simulation, choice);
+  if (choice.parts.anchor && needs_state && !is_live && choice.replays_after() < choice.step() &&
       is_first_on_machine(context.communicator)) {
     observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
                                    choice.replays_after() + 1, choice.step()));
@@ -264,8 +293,9 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   std::vector<PartSurvey> mended;
   if (start.checkpoint) {
     const Chain& chain = start.checkpoint->chain;
-    mended = mend_chain(context, chain, std::span(choice.replay.links).first(chain.links.size()),
-                        former_sites, [&, &chosen = choice](const LinkFiles& links) {
+    const std::span found_links = std::span(choice.replay.links).first(chain.links.size());
+    mended = mend_chain(context, chain, with_checks_unless(is_live, found_links), former_sites,
+                        [&, &chosen = choice](const LinkFiles& links) {
                           if (needs_state) load(context, simulation, chosen, links, start);
                         });
   } else if (needs_state) {

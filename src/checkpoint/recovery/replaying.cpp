@@ -10,7 +10,7 @@ namespace {
 SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItems* base, ItemReader& logged,
                       Step anchor) {
   SpikeLog log(context.placement, context.rank(), anchor, logged);
-  LogGatherer gatherer(context, log, {past.base_step, past.step});
+  LogGatherer gatherer(context.communicator, log, {past.base_step, past.step});
   std::optional<WithoutTrains> sliced;
   past.base = base;
   if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);

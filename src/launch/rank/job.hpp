@@ -15,8 +15,9 @@ struct Job {
   Manifest manifest;
   Settings settings;
   sim::Model model;
-  bool is_served = false;    ///< A script drives the run, and says where it ends.
-  double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
+  bool is_served = false;         ///< A script drives the run, and says where it ends.
+  double largest_share = 1;       ///< That --shares auto may give a rank here, as a multiple of an equal one.
+  double largest_live_share = 0;  ///< Likewise, whose learned weights the memory holds twice, for a LiveMove.
   Launchers launchers = {};
   bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
   bool can_be_evicted = false;  ///< Enough others are left for that.

@@ -305,6 +305,7 @@ class Launcher {
     try {
       job.misfit = find_misfit(job.model, job.settings, group);
       job.largest_share = largest_share(job.model, job.settings, group, job.folder);
+      job.largest_live_share = largest_live_share(job.model, job.settings, group);
     } catch (const InputError& limit) {  // of the engine, which the user's own layout has kept
       job.misfit = limit.what();
     }

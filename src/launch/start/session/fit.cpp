@@ -27,6 +27,8 @@ constexpr double typical_rate_hz = 5;
 /// machine's.
 constexpr double most_growth = 1.5;
 constexpr double most_of_memory = 0.85;
+/// A live move takes more, but only for some seconds.
+constexpr double most_of_memory_in_a_move = 0.9;
 /// Two copies of a chain, and some checkpoints beside them.
 constexpr double room_per_weight_byte = 2.6;
 
@@ -169,6 +171,17 @@ double largest_share(const sim::Model& model, const Settings& settings, const Gr
     (fits(percent / 100.0) ? fitting : too_large) = percent;
   }
   return fitting / 100.0;
+}
+
+double largest_live_share(const sim::Model& model, const Settings& settings, const Group& group) {
+  if (!settings.balances || group.members == 1) return 0;
+  const sim::Plan plan = largest_plan(model, settings, group);
+  // No checkpoint is under way at the peak, when the rank has its engine and all of its items.
+  const double needed = plan.peak_rss -
+                        static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(plan.weight_bytes))) +
+                        2 * plan.checkpoint_bytes - plan.weight_bytes;
+  return most_of_memory_in_a_move * static_cast<double>(usable_memory_bytes()) /
+         group.ranks_here(settings.processes) / needed;
 }
 
 }  // namespace spikemux::launch

@@ -26,5 +26,7 @@ int most_percent_in(double room, double own_weights, double weights_on_machine);
 /// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
 double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
                      const Path& folder);
+/// The largest with which each has the memory for a LiveMove. It may be below 1.
+double largest_live_share(const sim::Model& model, const Settings& settings, const Group& group);
 
 }  // namespace spikemux::launch

@@ -392,6 +392,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
       witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
+  job_.largest_live_share = largest_live_share(job_.model, job_.settings, group_);
   if (saved > job_.model.last_step && !job_.is_served) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));

@@ -1,5 +1,7 @@
 #include "simulator/engine/state/normalizing.hpp"
 
+#include <algorithm>
+
 #include "simulator/engine/state/learning_rows.hpp"
 
 namespace spikemux::sim {
@@ -53,12 +55,14 @@ void Normalizing::make_round(SynapseType type, Step step) {
 }
 
 void Normalizing::keep_since(Step step, Step now) {
+  step = std::min(step, also_since_);
   if (!kept_.any() || std::exchange(kept_since_, step) == step) return;
   kept_.keep_last(RoundFactors::count(network_.model(), step, now));
 }
 
 void Normalizing::forget() {
   kept_since_.reset();
+  also_since_ = max_step;
   kept_.keep_last(0);
 }
 

@@ -23,6 +23,7 @@ class Normalizing {
 
   /// As Replayer::keep_since(). Until then, and after forget(), it keeps no factors.
   void keep_since(Step step, Step now);
+  void keep_also_since(Step step) { also_since_ = step; }
   void forget();
   RoundFactors& factors() { return kept_; }
 
@@ -33,6 +34,7 @@ class Normalizing {
   Workers& workers_;
   RoundFactors kept_;
   std::optional<Step> kept_since_;
+  Step also_since_ = max_step;
   std::vector<std::vector<WeightSum>> sums_;  // by worker and position
 };
 

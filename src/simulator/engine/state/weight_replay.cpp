@@ -58,13 +58,20 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
                LargeArray<double>& list_room) {
   if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
+  std::vector<Bytes> presents(workers.size());
   std::vector<Bytes> traces(workers.size());
   const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const std::uint32_t position = position_of(network, worker, index);
     const SourceId neuron = network.share().neurons()[position];
     past.base->read(neuron, buffers[worker]);
     const StoredNeuron stored(model, neuron, buffers[worker]);
-    stored.copy_weights(weights);
+    if (past.has_stayed && past.has_stayed(neuron)) {
+      past.present->read(neuron, presents[worker]);
+      ByteReader in(presents[worker]);
+      read_weight_list(in, weights);
+    } else {
+      stored.copy_weights(weights);
+    }
     targets.load(position, stored.history);
     sources.modulations().load(model, neuron, stored.modulations);
     if (!is_in(past.stored & past.needed, neuron)) return;
@@ -92,6 +99,28 @@ void load_factors(Network& network, Workers& workers, const Past& past, ReplayTa
     past.end->read(network.share().neurons()[position], item);
     targets.load_factors(position, past, item);
   });
+}
+
+/// By position, whether a move has brought the neuron here. Empty in any other replay.
+std::vector<std::uint8_t> arrivals_in(const Past& past, const Network& network) {
+  std::vector<std::uint8_t> has_arrived;
+  if (!past.has_stayed) return has_arrived;
+  for (const SourceId neuron : network.share().neurons())
+    has_arrived.push_back(past.has_stayed(neuron) ? 0 : 1);
+  return has_arrived;
+}
+
+void add_arrivals(const LearningRow& row, std::span<const std::uint8_t> has_arrived, RowReplayer& replayer) {
+  for (std::size_t first = 0, end = 0; first < row.targets.size(); first = ++end) {
+    while (end < row.targets.size() && has_arrived[row.targets[end]] != 0) ++end;
+    if (end == first) continue;
+    replayer.add({row.type,
+                  row.source,
+                  row.targets.subspan(first, end - first),
+                  row.delays.subspan(first, end - first),
+                  {&row.weights[first], row.weights.stride},
+                  row.trace});
+  }
 }
 
 }  // namespace
@@ -145,6 +174,7 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
     load_factors(network, workers, past, targets);
   if (is_last) list_room_ = {};
   LearningRows rows(network, past.needed);
+  const std::vector<std::uint8_t> has_arrived = arrivals_in(past, network);
   std::vector<Interval> needed;
   while (const SpikeTrains* all = past.next_spikes()) {
     targets.tabulate_decays();
@@ -154,7 +184,9 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
       workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
       workers.run([&](Worker worker) {
         RowReplayer replayer(model, sources, targets, *spikes);
-        rows.pass(worker, [&](const LearningRow& row) { replayer.add(row); });
+        rows.pass(worker, [&](const LearningRow& row) {
+          past.has_stayed ? add_arrivals(row, has_arrived, replayer) : replayer.add(row);
+        });
         replayer.finish();
       });
       rows.rewind();

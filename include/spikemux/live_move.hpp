@@ -1,0 +1,51 @@
+// Gives sources other processes without a replay of the stored slices, and sends their state beside the run.
+//
+// The sources that leave are copied at one step, and go from memory to memory while all simulate on. Once
+// they have arrived, the application stops the run, builds for the new placement, and calls run() again. That
+// replays only the arrivals, and only from the step of their copy. A move stores nothing and removes nothing:
+// if anything comes between, the run recovers from its disks as usual.
+//
+// Until the next run() has started, a process holds its replayable state a second time.
+#pragma once
+
+#include <memory>
+
+#include "spikemux/run.hpp"
+
+namespace spikemux {
+
+class LiveMove {
+ public:
+  /// Collective, when `simulation` has advanced to `step`. Its Replayer must have slices, and know
+  /// Past::has_stayed. Null if any process lacks the memory, or would both gain and lose sources. The
+  /// placements may be equal, for a stop in which some processes build anew. It takes Channel::checkpoint
+  /// until end_sending().
+  static std::unique_ptr<LiveMove> begin(Communicator& communicator, Simulation& simulation, Step step,
+                                         const Placement& from, const Placement& to, bool has_memory);
+  ~LiveMove();
+
+  /// After each further advance(), with Replayer::fired().
+  void add(std::span<const Spike> fired);
+  /// Whether this process has sent and received all. Stop the run once all have.
+  bool has_arrived() const;
+  /// In Simulation::close(). What has not arrived by then never does.
+  void end_sending();
+  /// When run() has stopped at `step`, and before anything is built anew. With equal placements, only a
+  /// process that `rebuilds` needs the memory.
+  void set_aside(Simulation& simulation, Step step, bool rebuilds);
+  /// Collective, in the next connect(), before the build. Gives the move back if all processes have one that
+  /// leads to `placement`.
+  static std::unique_ptr<LiveMove> confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
+                                           const Placement& placement, bool rebuilds);
+
+  class Impl;
+  /// For the library's own layers.
+  Impl& impl() { return *impl_; }
+
+ private:
+  explicit LiveMove(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,119 @@
+#include "checkpoint/moving/live_move.hpp"
+
+#include <utility>
+
+#include "checkpoint/epoch/collectives.hpp"
+
+namespace spikemux {
+
+using namespace checkpoint;
+
+LiveMove::Impl::Impl(Communicator& communicator, Step step, const Placement& from, const Placement& to)
+    : communicator_(communicator),
+      from_(from),
+      to_(to),
+      is_in_place_(from.digest() == to.digest()),
+      copied_at_(step),
+      takers_(changing_sources(from, to, communicator.rank())),
+      givers_(changing_sources(to, from, communicator.rank())) {}
+
+void LiveMove::Impl::copy_and_send(Simulation& simulation) {
+  const Rank rank = communicator_.rank();
+  Replayer& host = *simulation.replayer();
+  host.keep_also_since(copied_at_);
+  log_.emplace(from_, rank, copied_at_);
+  host.save_slices(0, base_.emplace(to_, rank));
+  if (!takers_.empty()) {
+    ChosenItems items(leaving_.emplace(from_, rank), [&](SourceId source) { return !has_stayed(source); });
+    simulation.save(items);
+  }
+  is_done_ = false;
+  task_ = communicator_.scheduler().spawn([this] {
+    try {
+      is_whole_ = leaving_ ? send_items(communicator_, takers_, *leaving_, gives_up_)
+                           : receive_items(communicator_, givers_, *base_);
+    } catch (...) {
+      error_ = std::current_exception();
+    }
+    leaving_.reset();
+    is_done_ = true;
+  });
+}
+
+void LiveMove::Impl::end_sending() {
+  gives_up_ = true;
+  task_.reset();
+}
+
+void LiveMove::Impl::give_up() {
+  end_sending();
+  is_whole_ = false;
+  stopped_at_.reset();
+  base_.reset();
+  present_.reset();
+}
+
+Step LiveMove::Impl::restore(Replayer& host, ItemReader& end) {
+  const Step step = stopped_at_.value();
+  if (!is_in_place_) {
+    LogGatherer gatherer(communicator_, log_.value(), {copied_at_, step});
+    Past past{step, copied_at_, &base_.value(), [&] { return gatherer.next(); }};
+    past.end = &end;
+    past.has_stayed = [this](SourceId source) { return has_stayed(source); };
+    past.present = &present_.value();
+    host.replay(past);
+  } else if (present_) {
+    Past past{step, step, &*present_, []() -> const SpikeTrains* { return nullptr; }};
+    past.end = &end;
+    host.replay(past);
+  }
+  give_up();
+  return is_in_place_ ? 0 : step - copied_at_;
+}
+
+LiveMove::LiveMove(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+LiveMove::~LiveMove() = default;
+
+std::unique_ptr<LiveMove> LiveMove::begin(Communicator& communicator, Simulation& simulation, Step step,
+                                          const Placement& from, const Placement& to, bool has_memory) {
+  if (simulation.replayer() == nullptr || !simulation.replayer()->has_slices())
+    throw UsageError("a live move needs a Replayer with slices");
+  auto impl = std::make_unique<Impl>(communicator, step, from, to);
+  const bool goes_both_ways = !impl->takers_.empty() && !impl->givers_.empty();
+  if (holds_anywhere(communicator, Channel::main, !has_memory || goes_both_ways)) return nullptr;
+  if (!impl->is_in_place_) impl->copy_and_send(simulation);
+  return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
+}
+
+void LiveMove::add(std::span<const Spike> fired) {
+  if (impl_->log_) impl_->log_->add(fired);
+}
+
+bool LiveMove::has_arrived() const {
+  if (!impl_->is_done_) return false;
+  if (impl_->error_) std::rethrow_exception(impl_->error_);
+  return impl_->is_whole_;
+}
+
+void LiveMove::end_sending() { impl_->end_sending(); }
+
+void LiveMove::set_aside(Simulation& simulation, Step step, bool rebuilds) {
+  Impl& own = *impl_;
+  if (!has_arrived()) return;
+  if (rebuilds || !own.is_in_place_) simulation.save(own.present_.emplace(own.to_, own.communicator_.rank()));
+  own.stopped_at_ = step;
+}
+
+std::unique_ptr<LiveMove> LiveMove::confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
+                                            const Placement& placement, bool rebuilds) {
+  Digest own = 0;
+  if (const Impl* impl = move ? move->impl_.get() : nullptr; impl != nullptr && impl->stopped_at_ &&
+                                                             impl->to_.digest() == placement.digest() &&
+                                                             (impl->present_ || !rebuilds))
+    own = mix(mix(mix(impl->from_.digest()) + impl->copied_at_) + *impl->stopped_at_) | 1;
+  const std::vector<std::uint64_t> most =
+      all_reduce(communicator, Channel::main, {own, ~own}, Reduction::max);
+  return own != 0 && most[0] == ~most[1] ? std::move(move) : nullptr;
+}
+
+}  // namespace spikemux
