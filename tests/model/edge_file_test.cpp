@@ -39,9 +39,9 @@ TEST_F(EdgeFileTest, GivesItsRowsAndTheirExtremes) {
                                                     testing::FieldsAre(2, 3, 1000.0F, 3)));
   EXPECT_THAT(projection.targets, testing::FieldsAre(3, 9));
   EXPECT_THAT(projection.file,
-              testing::FieldsAre(file(), testing::Eq(std::nullopt), testing::IsEmpty(), 2, testing::_, 3, 15,
-                                 1000.0F, 2.5F, testing::IsEmpty(), testing::UnorderedElementsAre(11, 3),
-                                 testing::ElementsAre(15, 3)));
+              testing::FieldsAre(file(), testing::Eq(std::nullopt), nullptr, testing::IsEmpty(), 2,
+                                 testing::_, 3, 15, 1000.0F, 2.5F, testing::IsEmpty(),
+                                 testing::UnorderedElementsAre(11, 3), testing::ElementsAre(15, 3)));
   EXPECT_EQ(model.interval_steps, 3U);
 }
 

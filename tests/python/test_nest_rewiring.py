@@ -20,6 +20,7 @@ from live_scripts import (  # noqa: F401
 from rewiring_scripts import Script
 from spikemux.nest import kernel, server
 from spikemux.nest.options import Options
+from spikemux.program import call
 
 IN_NEST = json.loads((Path(__file__).parents[1] / "data" / "rewiring_in_nest.json").read_text())
 LEARNING = {"synapse_model": "stdp_synapse", "weight": 20.0}
@@ -162,6 +163,17 @@ def test_one_of_many_short_lists_is_removed_and_made_again():
     assert (np.array(neurons[34:].t_spike) > 0).tolist() == [True, True, False, False, False, True]
 
 
+def test_the_vital_signs_include_later_learning(tmp_path):
+    neurons = firing(out=tmp_path)
+    nest.Connect(neurons, neurons, syn_spec=LEARNING)
+    nest.Simulate(600)
+    nest.Connect(neurons, neurons, syn_spec=LEARNING | {"weight": 77.0, "lambda": 0.0})
+    nest.Simulate(1000)
+    status = call("status", last_run(tmp_path).folder)
+    assert "learned weights  at 1500 ms" in status
+    assert "mean 77, 0.0% at 0, 0.0% at Wmax (stdp_synapse from step 6000)" in status
+
+
 def test_a_weight_recorder_sees_later_connections():
     neurons, recorder = firing(2), nest.Create("weight_recorder")
     nest.CopyModel("stdp_synapse", "seen", {"weight_recorder": recorder})
@@ -179,7 +191,7 @@ def test_a_weight_recorder_sees_later_connections():
 
 
 @pytest.mark.parametrize(
-    ("call", "error", "message"),
+    ("line", "error", "message"),
     [
         ("nest.Connect(n, n, syn_spec={'delay': 0.9})", nest.NESTError, "from 1.0 to 5.0 ms, not 0.9"),
         ("nest.Connect(n, n, syn_spec={'delay': 5.1})", nest.NESTError, "from 1.0 to 5.0 ms, not 5.1"),
@@ -193,7 +205,7 @@ def test_a_weight_recorder_sees_later_connections():
         ("nest.Connect(n, n, syn_spec=LEARNING | {'delay': 2.1})", spikemux.UnsupportedError, "forgotten"),
     ],
 )
-def test_a_refused_call_changes_nothing(call, error, message):
+def test_a_refused_call_changes_nothing(line, error, message):
     def potentials(between):
         n = firing()
         nest.Connect(n, n, syn_spec=LEARNING)
@@ -206,7 +218,7 @@ def test_a_refused_call_changes_nothing(call, error, message):
 
     def refuse(n):
         with pytest.raises(error, match=message):
-            eval(call, globals() | {"n": n})
+            eval(line, globals() | {"n": n})
 
     assert potentials(refuse) == potentials(lambda n: None)
 

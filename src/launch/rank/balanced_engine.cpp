@@ -208,7 +208,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   steps_ += interval.last - interval.first + 1;
   const Ballot tally =
       judge_ ? advance_and_judge(interval, ballot, record) : engine_->advance(interval, ballot, record);
-  if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals);
+  if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
   return tally;
 }
 

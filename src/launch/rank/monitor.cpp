@@ -118,8 +118,8 @@ void Monitor::on_interval(Interval interval) {
   changes_workers_ = is_change_due_ && is_change_due_(interval.last, now);
 }
 
-void Monitor::on_vitals(const sim::Vitals& vitals) {
-  vitals_watch_.take(vitals);
+void Monitor::on_vitals(const sim::Vitals& vitals, const sim::Model& model) {
+  vitals_watch_.take(vitals, model);
   if (speaks_for_folder()) vitals_watch_.store(vitals);
   if (vitals_watch_.has_run_away()) keep_stopping();
 }

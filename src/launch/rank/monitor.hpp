@@ -70,7 +70,7 @@ class Monitor final : public RunObserver {
   void on_witness_away(const std::string& why) override { witness_watch_.note(why); }
   bool stop_requested() override { return moving_ || changes_workers_ || user_wants_stop(); }
 
-  void on_vitals(const sim::Vitals& vitals);
+  void on_vitals(const sim::Vitals& vitals, const sim::Model& model);
 
   const VitalsWatch& vitals_watch() const { return vitals_watch_; }
   DiskWatch& disk_watch() { return disk_watch_; }

@@ -2,15 +2,41 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 
 #include "launch/status/facts.hpp"
 #include "launch/status/vitals_text.hpp"
 
 namespace spikemux::launch {
+namespace {
 
-void VitalsWatch::take(const sim::Vitals& vitals) {
-  if (!legend_) legend_ = sim::legend_of(job_.model);
+/// The readings before a step, for a legend to which a script has added populations or learning projections.
+std::vector<sim::Vitals> lengthened(sim::VitalsCourse course, const sim::VitalsLegend& legend, Step step) {
+  const auto projections = &sim::VitalsLegend::Group::projections;
+  const auto first_groups =
+      std::span(legend.groups).first(std::min(legend.groups.size(), course.legend.groups.size()));
+  if (course.legend.populations.size() > legend.populations.size() ||
+      !std::ranges::equal(course.legend.groups, first_groups, {}, projections, projections))
+    return {};
+  std::erase_if(course.readings, [&](const sim::Vitals& each) { return each.step >= step; });
+  for (sim::Vitals& each : course.readings) {
+    each.rates_hz.resize(legend.populations.size());
+    each.weights.resize(legend.groups.size(), {NAN, NAN, NAN});
+  }
+  return std::move(course.readings);
+}
+
+}  // namespace
+
+void VitalsWatch::take(const sim::Vitals& vitals, const sim::Model& model) {
+  if (!legend_ || legend_->populations.size() != vitals.rates_hz.size() ||
+      legend_->groups.size() != vitals.weights.size()) {
+    legend_ = sim::legend_of(model);
+    is_rewired_ = model.rewirings > 0;
+    flush();
+    file_.reset();
+  }
   std::string summary = summary_of(vitals, *legend_);
   {
     const std::lock_guard lock(mutex_);
@@ -19,8 +45,7 @@ void VitalsWatch::take(const sim::Vitals& vitals) {
   if (!job_.settings.stop_above_hz || has_run_away()) return;
   for (std::size_t at = 0; at < vitals.rates_hz.size(); ++at) {
     // Parrots relay a stimulus, at any rate.
-    if (vitals.rates_hz[at] <= *job_.settings.stop_above_hz ||
-        job_.model.populations[at].model->counts_spikes)
+    if (vitals.rates_hz[at] <= *job_.settings.stop_above_hz || model.populations[at].model->counts_spikes)
       continue;
     runaway_ =
         std::max(runaway_, std::uint64_t{std::bit_cast<std::uint32_t>(vitals.rates_hz[at])} << 32 | at);
@@ -33,7 +58,10 @@ void VitalsWatch::store(const sim::Vitals& vitals) try {
     file_.reset();
     disk_watch_.during("write", job_.folder / "status", [&] {
       job_.check_folder();
+      const sim::VitalsCourse earlier =
+          is_rewired_ ? read_vitals(job_.folder, job_.manifest.run) : sim::VitalsCourse();
       file_.emplace(job_.folder, job_.manifest.run, epoch, legend_.value());
+      for (const sim::Vitals& each : lengthened(earlier, *legend_, vitals.step)) file_->add(each);
     });
     epoch_of_file_ = epoch;
   }
@@ -55,7 +83,8 @@ void VitalsWatch::add_runaway(Report& report) const {
   const std::uint64_t runaway = all_reduce(communicator_, Channel::main, {runaway_}, Reduction::max)[0];
   if (runaway == 0) return;
   state_runaway();
-  report["runaway"] = {{"population", job_.model.populations.at(static_cast<std::uint32_t>(runaway)).name},
+  const sim::VitalsLegend legend = legend_ ? *legend_ : sim::legend_of(job_.model);
+  report["runaway"] = {{"population", legend.populations.at(static_cast<std::uint32_t>(runaway))},
                        {"rate_hz", std::bit_cast<float>(static_cast<std::uint32_t>(runaway >> 32))}};
 }
 

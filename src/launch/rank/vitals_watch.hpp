@@ -19,7 +19,8 @@ class VitalsWatch {
       : job_(job), communicator_(communicator), disk_watch_(disk_watch) {}
 
   /// All ranks get the same.
-  void take(const sim::Vitals& vitals);
+  void take(const sim::Vitals& vitals, const sim::Model& model);
+
   /// For one rank of each folder, after take().
   void store(const sim::Vitals& vitals);
   void flush();
@@ -35,6 +36,7 @@ class VitalsWatch {
   Communicator& communicator_;
   DiskWatch& disk_watch_;
   std::optional<sim::VitalsLegend> legend_;
+  bool is_rewired_ = false;
   std::optional<VitalsFile> file_;
   Epoch epoch_of_file_ = 0;
   std::uint64_t runaway_ = 0;  // its rate's bits, and then its position
