@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Times cortex_62k with a neuron in NESTML, and with a rule in NESTML too, in turns with NEST.
 
-    own_models.py PROGRAM [--nest-python PYTHON] [--scale 0.25] [--duration 200] [--turns 3]
+    own_models.py PROGRAM [--nest-python PYTHON] [--scale 0.2] [--duration 200] [--turns 3]
 
 PYTHON must have NEST and NESTML, which compiles the same two files. Everything runs on one thread. The scale
-is that of the populations; each neuron keeps its 11,000 synapses. At a scale of 1, NEST needs about 80 GB.
+is that of the populations; each neuron keeps its 11,000 synapses. Above 0.24, one thread of NEST cannot
+hold them.
 """
 
 import argparse
@@ -48,7 +49,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program")
     parser.add_argument("--nest-python")
-    parser.add_argument("--scale", type=float, default=0.25)
+    parser.add_argument("--scale", type=float, default=0.2)
     parser.add_argument("--duration", default="200")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--only", choices=["neuron", "rule"])

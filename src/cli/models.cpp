@@ -8,6 +8,7 @@
 #include "cli/printing.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/equations/neuron_equations.hpp"
+#include "simulator/nestml/library.hpp"
 #include "simulator/nestml/neuron.hpp"
 #include "simulator/nestml/synapse.hpp"
 #include "simulator/nestml/syntax.hpp"
@@ -84,7 +85,8 @@ Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
 }
 
 Json describe_file(const Path& file, double step_ms) {
-  sim::nestml::Source source = {file.string(), sim::nestml::read_file(file)};
+  const auto known = sim::nestml::library_text(file.string());
+  sim::nestml::Source source = {file.string(), known ? std::string(*known) : sim::nestml::read_file(file)};
   Json all = {{"neurons", Json::object()}, {"synapses", Json::object()}};
   for (const std::string& name :
        sim::nestml::within_file(source.file, [&] { return sim::nestml::model_names(source.text); })) {
@@ -112,6 +114,8 @@ int models(const Arguments& arguments) {
     all["stimuli"][std::string(model.name)] = describe(model);
   for (const sim::SynapseModel& model : sim::synapse_models())
     all["synapses"][std::string(sim::name_of(model))] = describe(model);
+  for (const sim::nestml::LibraryModel& model : sim::nestml::library())
+    all["neurons_in_nestml"].push_back(model.name);
   fmt::print(answers(), "{}\n", all.dump(2));
   return launch::exit_finished;
 }

@@ -73,12 +73,48 @@ def test_a_refusal_names_the_users_file(tmp_path):
     assert result.returncode == 2 and " own.nestml:3:6: vectors" in result.stderr
 
 
-def test_the_example_neurons_are_those_of_nest(tmp_path):
-    result = python(
-        "-m", "spikemux.nest", DATA / "library.py", DATA.parents[2] / "models" / "nestml", folder=tmp_path
-    )
+def test_the_neurons_that_the_program_holds_as_texts_are_those_of_nest(tmp_path):
+    result = python("-m", "spikemux.nest", DATA / "library.py", folder=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
-    found = json.loads(result.stdout)
-    for model, expected in json.loads((DATA / "library.json").read_text()).items():
-        assert found[model]["spikes"] == expected["spikes"], model
-        assert found[model]["V_m"] == pytest.approx(expected["V_m"], abs=0.01), model
+    cases = [json.loads(line) for line in (DATA / "library.jsonl").read_text().splitlines()]
+    files = (DATA.parents[2] / "models" / "nestml").iterdir()
+    assert {each["model"] for each in cases} == {each.stem for each in files}
+    for found, expected in zip(map(json.loads, result.stdout.splitlines()), cases, strict=True):
+        model = expected.pop("model")
+        assert found["spikes"] == expected.pop("spikes"), model
+        for name, values in expected.items():  # NEST resets w at the end of a substep of its own.
+            assert found[name] == pytest.approx(values, abs=0.2 if name == "w" else 0.01), (model, name)
+
+
+def test_their_lists_and_chances_are_as_in_nest(tmp_path):
+    text = """import nest
+params = {"I_e": 150.0, "Delta_V": 2.0, "lambda_0": 20.0, "q_sfa": [3.0], "tau_sfa": [50.0]}
+cells, spikes = nest.Create("gif_psc_exp", 1000, params), nest.Create("spike_recorder")
+nest.Connect(cells, spikes)
+nest.Simulate(2000)
+print(spikes.n_events)
+cells[0].set(q_sfa=[3.0, 1e4], tau_sfa=[50.0, 1e4])
+spikes.n_events = 0
+nest.Simulate(500)
+print(*((spikes.events["senders"] == 1).sum(), len(cells[0].q_sfa), len(cells[1].q_sfa), len(cells[1].q_stc)))
+cells[1].tau_sfa = []
+nest.Simulate(1)
+"""
+    result = run_text(text, folder=tmp_path)
+    spikes, others = result.stdout.splitlines()
+    assert int(spikes) == pytest.approx(24_901, rel=0.01)  # NEST 3.11's.
+    assert others == "1 2 1 0"
+    assert "q_sfa and tau_sfa must have the same length" in result.stderr
+
+
+def test_a_written_model_names_them_and_learns_onto_them(tmp_path):
+    (tmp_path / "script.py").write_text("""import nest
+cells = nest.Create("mat2_psc_exp", 3, {"I_e": 500.0})
+nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_synapse"})
+nest.Simulate(20)
+cells.I_e = 600.0
+nest.Simulate(20)
+""")
+    result = python("-m", "spikemux.nest", "--write-model", "model.toml", "script.py", folder=tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert '{ file = "mat2_psc_exp" }' in (tmp_path / "model.toml").read_text()

@@ -49,13 +49,13 @@ def test_the_stored_output_is_that_of_nest(script, tmp_path):
 
 
 def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
-    result = run_text("import nest\n\nnest.Create('hh_psc_alpha')\nprint('went on')", folder=tmp_path)
+    result = run_text("import nest\n\nnest.Create('hh_cond_exp_traub')\nprint('went on')", folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "")
     assert result.stderr.splitlines() == [
         "Traceback (most recent call last):",
         f'  File "{tmp_path / "script.py"}", line 3, in <module>',
-        "    nest.Create('hh_psc_alpha')",
-        "UnsupportedError: spikemux.nest does not support the model hh_psc_alpha",
+        "    nest.Create('hh_cond_exp_traub')",
+        "UnsupportedError: spikemux.nest does not support the model hh_cond_exp_traub",
     ]
 
 
@@ -88,12 +88,12 @@ def swallowing(call, then=""):
 @pytest.mark.parametrize(
     "call, then, named",
     [
-        ("nest.Create('hh_psc_alpha')", "", "the model hh_psc_alpha"),
+        ("nest.Create('hh_cond_exp_traub')", "", "the model hh_cond_exp_traub"),
         ("nest.Create('iaf_psc_exp').model_id", "raise SystemExit(0)", "reading model_id of iaf_psc_exp"),
         (
-            "nest.Create('hh_psc_alpha')",
+            "nest.Create('hh_cond_exp_traub')",
             "print(end='', flush=True); __import__('os')._exit(0)",
-            "the model hh_psc_alpha",
+            "the model hh_cond_exp_traub",
         ),
         ("import nest.visualization", "raise SystemExit(7)", "nest.visualization"),
         ("assert hasattr(nest, 'TripartiteConnect')", "1 / 0", "nest.TripartiteConnect"),
@@ -108,10 +108,10 @@ def test_a_swallowed_refusal_is_listed_at_the_end(call, then, named, tmp_path):
 
 @pytest.mark.parametrize("later", ["atexit.register(create)", "threading.Timer(0.2, create).start()"])
 def test_a_refusal_after_the_scripts_last_line_is_listed(later, tmp_path):
-    create = "create = lambda create=nest.Create: create('hh_psc_alpha')"
+    create = "create = lambda create=nest.Create: create('hh_cond_exp_traub')"
     result = run_text(f"import atexit, threading, nest\n{create}\n{later}", folder=tmp_path)
     assert result.returncode == 2
-    assert result.stderr.endswith(": spikemux.nest does not support the model hh_psc_alpha\n")
+    assert result.stderr.endswith(": spikemux.nest does not support the model hh_cond_exp_traub\n")
 
 
 @pytest.mark.parametrize(
@@ -219,7 +219,7 @@ if __name__ == "__main__":
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):
     shutil.copytree(Path(spikemux.__file__).parent, tmp_path / "spikemux")
     script = tmp_path / "spikemux_study.py"
-    script.write_text(swallowing("nest.Create('hh_psc_alpha')"))
+    script.write_text(swallowing("nest.Create('hh_cond_exp_traub')"))
     result = python("-m", "spikemux.nest", script, folder=tmp_path)
     assert (result.returncode, result.stdout) == (2, "caught\n")
     assert "spikemux_study.py:3" in result.stderr

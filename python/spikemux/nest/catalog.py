@@ -8,6 +8,7 @@ from typing import Any
 
 from ..model import Table
 from ..nest_rules.demands import broken_demands
+from ..nest_rules.library import library_names, library_neuron
 from ..nest_rules.names import RECORDING_BACKENDS, is_nest_model
 from ..nest_rules.nodes import PORT_LIST, defined_neuron, node_rules
 from ..nest_rules.synapses import SynapseRules, defined_synapse, synapse_rules
@@ -57,14 +58,18 @@ class NestModel:
         return {self.aliases.get(key, key): value for key, value in values.items()}
 
     @property
+    def is_in_library(self) -> bool:
+        return self.rules.definition is not None and self.rules.definition.is_in_library
+
+    @property
     def has_port_list(self) -> bool:
-        return PORT_LIST in self.defaults and not self.rules.definition
+        return PORT_LIST in self.defaults and (self.is_in_library or not self.rules.definition)
 
     @property
     def named_ports(self) -> list[str]:
         """Of a neuron in NESTML that has several, by their receptor_type less 1."""
         names = self.rules.definition.description["ports"] if self.rules.definition else []
-        return names if len(names) > 1 else []
+        return names if len(names) > 1 and not self.is_in_library else []
 
     def known_part(self, values: Mapping[str, Any]) -> Table:
         """NEST sets these before it raises for any other key."""
@@ -114,6 +119,9 @@ class Catalog:
     def __getitem__(self, name: str) -> NestModel:
         if name in self._models:
             return self._models[name]
+        if name in library_names():  # Reading one starts the program, so it waits for its first use.
+            rules = library_neuron(name)
+            return self._models.setdefault(name, NestModel(name, name, rules, rules.defaults()))
         if isinstance(name, str) and (is_nest_model(name) or name in RECORDING_BACKENDS):
             raise unsupported(f"the model {name}")
         if not isinstance(name, str):
@@ -130,9 +138,11 @@ class Catalog:
         return list(self._models).index(model.name)
 
     def names(self, of_synapses: bool) -> list[str]:
-        return [
-            name for name, model in self._models.items() if (model.rules.role == "synapse") == of_synapses
-        ]
+        own = [name for name, model in self._models.items() if (model.rules.role == "synapse") == of_synapses]
+        if of_synapses:
+            return own
+        built_in = sorted([*node_rules(), *library_names()])
+        return built_in + [name for name in own if name not in built_in]
 
     def family_of(self, model: NestModel) -> list[NestModel]:
         return [each for each in self._models.values() if each.original == model.original]
@@ -157,7 +167,9 @@ class Catalog:
     def move_to_grid(self, settings: Settings) -> None:
         """What a new resolution makes of the defaults in NEST."""
         for model in self._models.values():
-            if model.rules.definition and model.rules.role == "neuron":  # Its defaults may count steps.
+            if (
+                model.rules.definition and model.rules.role == "neuron" and not model.is_in_library
+            ):  # Its defaults may count steps.
                 model.rules = _defined_rules(model.rules.definition, settings)
                 model.defaults = model.rules.defaults()
                 continue

@@ -68,7 +68,7 @@ class LinkChecks:
             known = recordables(creation.model)
             if link.roles[1] == "generator" and not known:
                 raise unsupported(f"a multimeter on a {creation.model.name}")
-            if isinstance(creation, Neurons) and creation.ports:
+            if isinstance(creation, Neurons) and creation.ports and not creation.model.is_in_library:
                 fewest = creation.ports.counts[link.targets[part] - creation.first_node].min()
                 known = ports.facts(creation.model, fewest)["recordables"]
             for node in np.unique(link.sources[part]).tolist():

@@ -32,5 +32,5 @@ _BUILT_IN: dict[str, dict[str, Reading]] = {
 def state_from_trace(rules: SynapseRules) -> dict[str, Reading]:
     if rules.values.definition is None:
         return _BUILT_IN.get(rules.model, {})
-    members = map(itemgetter, ("first", "second", "third"))
+    members: list[Reading] = [itemgetter(member) for member in ("first", "second", "third")]
     return dict(zip(rules.values.definition.description["in_trace"], members, strict=False))

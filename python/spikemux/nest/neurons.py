@@ -18,7 +18,7 @@ from .laws import Law, expression_law
 from .layers import Layer
 from .listed_draws import FIRST_STREAM
 from .parameters import Parameter
-from .ports import Lists, Ports
+from .ports import Lists, Ports, list_keys
 from .settings import Settings
 
 # Of the built-in models.
@@ -55,7 +55,7 @@ class Neurons:
         self.name = name
         self.layer: Layer | None = None
         self.values = dict(model.defaults)
-        self.ports = Ports(model, size) if model.has_port_list else None
+        self.ports = Ports(model, size) if list_keys(model) else None
         self.state = state_of(model.in_file)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
@@ -168,5 +168,6 @@ class Neurons:
                 params[key] = value
         if not self.ports:
             return params
+        self.ports.check_lengths()
         self.ports.check_after_spike_currents(self.values.get("after_spike_currents", False))
         return params | self.ports.params()

@@ -43,7 +43,9 @@ def facts_of(model: NestModel) -> Table:
         facts["element_type"] = "other"
     if model.rules.role == "generator" and not sends_spikes(model.original):
         return facts | {"recordables": ["I"]}  # Also where a Connect would refuse to record it.
-    if model.rules.definition:  # NESTML gives a lone port a 1 here too, though it takes only 0.
+    if (
+        model.rules.definition and not model.is_in_library
+    ):  # NESTML gives a lone port a 1 here too, though it takes only 0.
         names = model.rules.definition.description["ports"]
         facts["receptor_types"] = {name.upper(): at + 1 for at, name in enumerate(names)}
     if model.has_port_list:  # Those of a node follow its own list.

@@ -1,4 +1,4 @@
-"""The lists of one Create's neurons. The length of each one's tau_syn gives its receptor ports."""
+"""The lists of one Create's neurons. The length of any tau_syn gives its receptor ports."""
 
 from typing import Any
 
@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.nodes import IDLE_ENTRIES, PORT_LIST, neuron_recordables, unusable_lists
+from ..nest_rules.library import MOST_ENTRIES
+from ..nest_rules.nodes import IDLE_ENTRIES, LIST_GROUPS, PORT_LIST, neuron_recordables, unusable_lists
 from ..nest_rules.sections import list_params
 from .catalog import NestModel
 from .conversion import by_position, is_sequence
@@ -14,7 +15,6 @@ from .errors import NESTError, unsupported
 from .parameters import Parameter
 
 MOST_PORTS = 255
-MOST_ENTRIES = 4  # Of any other list.
 
 Lists = dict[str, list[NDArray[Any]]]  # By key: one list for all neurons, or one for each.
 
@@ -32,8 +32,9 @@ def _checked(model: NestModel, key: str, given: Any, tau_m: Any) -> list[NDArray
     given = by_position(given)
     is_nested = is_sequence(given) and len(given) > 0 and is_sequence(by_position(given[0]))
     lists = [model.checked({key: each})[key] for each in (given if is_nested else [given])]
-    if key == PORT_LIST and not all(1 <= len(each) <= MOST_PORTS for each in lists):
-        raise unsupported(f"a {PORT_LIST} without entries, or with more than {MOST_PORTS}")
+    most_ports = MOST_ENTRIES if model.is_in_library else MOST_PORTS
+    if key == PORT_LIST and not all(1 <= len(each) <= most_ports for each in lists):
+        raise unsupported(f"a {PORT_LIST} without entries, or with more than {most_ports}")
     if key != PORT_LIST and max(map(len, lists)) > MOST_ENTRIES:
         raise unsupported(f"more than {MOST_ENTRIES} entries in {key}")
     # NEST minds this only in a call that sets the list.
@@ -46,13 +47,15 @@ def _checked(model: NestModel, key: str, given: Any, tau_m: Any) -> list[NDArray
 
 def facts(model: NestModel, ports: int) -> Table:
     """What follows from a neuron's number of ports."""
+    if model.rules.definition:
+        return {"recordables": sorted(model.rules.definition.description["recordables"])}
     counted = {"n_synapses": ports} if model.rules.knows("n_synapses") else {}
     return {**counted, "recordables": neuron_recordables(model.original, ports)}
 
 
 class Ports:
     def __init__(self, model: NestModel, size: int) -> None:
-        self.counts = np.full(size, len(model.defaults[PORT_LIST]), np.uint8)
+        self.counts = np.full(size, len(model.defaults.get(PORT_LIST, ())), np.uint8)
         self.connected = np.zeros(size, bool)  # To a source of spikes.
         # Neurons that were set together share theirs.
         self.lists = {key: np.full(size, None, object) for key in list_keys(model)}
@@ -76,6 +79,15 @@ class Ports:
         for row in {tuple(map(id, row)): row for row in rows}.values():
             if obstacle := unusable_lists(dict(zip(self.lists, row, strict=True))):
                 raise unsupported(obstacle)
+
+    def check_lengths(self) -> None:
+        """NEST minds this as soon as a list is set."""
+        for group in LIST_GROUPS:
+            keys = [key for key in group if key in self.lists]
+            if len(keys) == 2 and any(
+                len(a) != len(b) for a, b in zip(*(self.lists[key] for key in keys), strict=True)
+            ):
+                raise NESTError(f"{' and '.join(keys)} must have the same length")
 
     def set(self, offsets: NDArray[Any], new: Lists) -> None:
         for key, lists in new.items():

@@ -1,5 +1,6 @@
 """NEST goes on with what it computed in Prepare. A Run in which that would show is refused."""
 
+from collections.abc import Iterable
 from contextlib import ExitStack
 from typing import Any
 
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.nodes import IDLE_ENTRIES, PORT_LIST, UNLIMITED
+from .catalog import NestModel
 from .devices import Devices
 from .errors import script_line, unsupported
 from .nodes import Creation
@@ -36,6 +38,14 @@ OWN_PREPARED_KEYS = {
 }
 
 
+def _prepared_keys(model: NestModel) -> Iterable[str]:
+    if not (definition := model.rules.definition):
+        return OWN_PREPARED_KEYS.get(model.original, PREPARED_KEYS)
+    if not model.is_in_library:  # NESTML's code works out its internals at each change.
+        return ()
+    return model.rules.carried.keys() - {"I_e", *definition.description["state"]}
+
+
 class Preparation:
     """What a script has changed since Prepare."""
 
@@ -50,9 +60,7 @@ class Preparation:
 
     def note_set(self, creation: Creation, values: Table) -> None:
         """Before the values change."""
-        if creation.model.rules.definition:  # NESTML's code works out its internals at each change.
-            return
-        for key in OWN_PREPARED_KEYS.get(creation.model.original, PREPARED_KEYS):
+        for key in _prepared_keys(creation.model):
             if key in values and key not in self._old.setdefault(creation, {}):
                 self._old[creation][key] = self._column(creation, key)
 

@@ -32,7 +32,11 @@ def check_receptors(link: Link, nodes: Nodes) -> None:
         raise NESTError(f"{link.synapse.name} takes only the receptor_type 0")
     for target, offsets, receptors, are_spikes in _by_target(link, nodes):
         name = target.model.name
-        if are_spikes and isinstance(target, Neurons) and (target.ports or target.model.named_ports):
+        if (
+            are_spikes
+            and isinstance(target, Neurons)
+            and (target.model.has_port_list or target.model.named_ports)
+        ):
             fixed = len(target.model.named_ports)
             counts = target.ports.counts[offsets] if target.ports else np.full(len(offsets), fixed)
             if (is_wrong := (receptors < 1) | (receptors > counts)).any():

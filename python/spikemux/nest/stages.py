@@ -7,6 +7,7 @@ next slice begins. So some changes also hold for the steps after the `passed_ste
 from dataclasses import dataclass
 
 from ..model import Table
+from ..nest_rules.definitions import Definition
 from ..nest_rules.nodes import node_rules
 from ..nest_rules.synapses import is_learning
 from .model_files import SYNAPSES, content, sections_of
@@ -49,10 +50,8 @@ def carried_back(new: Table, old: Table) -> Table:
 
 def _with_tau_minus(old: Table, new: Table) -> Table:
     """Synapses read the trace with the new value, but the neuron has added its spikes with the old one."""
-    before, now = (
-        {"tau_minus": (node_rules()[each["model"]].carried | (each["params"] or {}))["tau_minus"]}
-        for each in (old, new)
-    )
+    defaults = {} if isinstance(new["model"], Definition) else node_rules()[new["model"]].carried
+    before, now = ({"tau_minus": (defaults | (each["params"] or {}))["tau_minus"]} for each in (old, new))
     if content([before]) == content([now]):
         return old
     at_spikes = old.get("tau_minus_at_spikes", before["tau_minus"])

@@ -28,6 +28,17 @@ class Definition(dict[str, Any]):
         super().__init__(file=file, text=text, name=name)
         self.description = description
 
+    @classmethod
+    def of_library(cls, name: str, description: Table) -> "Definition":
+        """The program has the text."""
+        made = cls(name, "", name, description)
+        del made["text"], made["name"]
+        return made
+
+    @property
+    def is_in_library(self) -> bool:
+        return "text" not in self
+
     @property
     def is_synapse(self) -> bool:
         return "weight" in self.description

@@ -14,8 +14,15 @@ from .values import ValueRules
 
 UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
 PORT_LIST = "tau_syn"  # A model that has it has a receptor port for each of its entries.
-# The lists of a model file, each with an entry that changes nothing. All but the first have one length.
-IDLE_ENTRIES = {PORT_LIST: 1.0, "asc_amps": 0.0, "asc_decay": 1.0, "asc_r": 1.0}
+# The lists of a model file, each with an entry that changes nothing. Those of a group have one length.
+_CURRENTS = {"asc_amps": 0.0, "asc_decay": 1.0, "asc_r": 1.0}
+LIST_GROUPS = (
+    {PORT_LIST: 1.0, "E_rev": 0.0},
+    _CURRENTS,
+    {"q_stc": 0.0, "tau_stc": 1.0},
+    {"q_sfa": 0.0, "tau_sfa": 1.0},
+)
+IDLE_ENTRIES = {key: entry for group in LIST_GROUPS for key, entry in group.items()}
 UNSEEN_STATE = "ASCurrents"  # A model starts it at 0, and cannot record it.
 
 _REPORTED = frozenset(
@@ -89,11 +96,11 @@ def neuron_recordables(model: str, ports: int = 1) -> list[str]:
 
 
 def unusable_lists(lists: Mapping[str, Any]) -> str | None:
-    """Of a glif_psc with after-spike currents. NEST goes by the length of ASCurrents alone."""
+    """Of a glif neuron with after-spike currents. NEST goes by the length of ASCurrents alone."""
     if any(lists[UNSEEN_STATE]):
-        return f"{UNSEEN_STATE} of glif_psc, other than zeros"
-    if any(len(lists[key]) != len(lists[UNSEEN_STATE]) for key in IDLE_ENTRIES.keys() - {PORT_LIST}):
-        return f"a glif_psc whose asc_amps, asc_decay, asc_r and {UNSEEN_STATE} differ in length"
+        return f"{UNSEEN_STATE} of a glif neuron, other than zeros"
+    if any(len(lists[key]) != len(lists[UNSEEN_STATE]) for key in _CURRENTS):
+        return f"a glif neuron whose asc_amps, asc_decay, asc_r and {UNSEEN_STATE} differ in length"
     return None
 
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from ..errors import UnsupportedError
 from ..model import Table
-from .nodes import IDLE_ENTRIES, PORT_LIST, UNLIMITED, node_rules
+from .nodes import IDLE_ENTRIES, LIST_GROUPS, UNLIMITED, node_rules
 
 MOST_LISTED_SPIKES = 10_000_000
 
@@ -27,7 +27,7 @@ def list_params(lists: Mapping[str, Sequence[Sequence[float] | NDArray[Any]]]) -
     """A population's list parameters, from its neurons' lists. A shorter one gets idle entries."""
     params = {}
     for key, rows in lists.items():
-        alike = [other for other in lists if (other == PORT_LIST) == (key == PORT_LIST)]
+        alike = next(group.keys() & lists.keys() for group in LIST_GROUPS if key in group)
         length = max(len(own) for other in alike for own in lists[other])
         table = np.full((len(rows), length), IDLE_ENTRIES[key])
         for row, own in zip(table, rows, strict=True):

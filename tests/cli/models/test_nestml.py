@@ -162,3 +162,28 @@ model = "{DATA / "pools.nestml"}"
     lab.check(model="model.toml")
     run, other = (lab.call("weights", each, "--synapse-type", "rewarded").stdout for each in ("run", "other"))
     assert run != other
+
+
+def test_a_file_names_a_neuron_of_the_library_and_the_run_keeps_its_text(lab):
+    def write(params):
+        population = f'{{ name = "n", size = 9, model = "gif_psc_exp", params = {{ I_e = 400, {params} }} }}'
+        (lab.path / "model.toml").write_text(
+            f"simulation = {{ duration_ms = 90 }}\npopulation = [{population}]"
+        )
+
+    write('q_sfa_1 = 9, q_sfa_2 = "uniform(1, 2)", tau_sfa_1 = 10, tau_sfa_2 = 80')
+    lab.call("reference", "model.toml", "--out", "numbered")
+    write('q_sfa = [9, "uniform(1, 2)"], tau_sfa = [10, 80], q_stc = []')
+    lab.call("run", "model.toml", "--out", "run", "--duration", 40)
+    lab.call("branch", "run", "--out", "branch", "--duration", 90, "--set", "population.n.params.q_sfa=[0]")
+    lab.call("resume", "run", "--duration", 90)
+    lab.call("compare", "run", "numbered")
+    assert lab.report("run")["spikes"] > 9
+    assert any("model gif_psc_exp:" in each.read_text() for each in (lab.path / "run/model").glob("*.toml"))
+    for params, message in {
+        "q_sfa = [9, 1], tau_sfa = [10]": "the condition on q_sfa_2",
+        "q_sfa = [0, 0, 0, 0, 0]": "an array of at most 4 entries",
+        "q_sfa = [0], q_sfa_3 = 0": "give either q_sfa or q_sfa_3",
+    }.items():
+        write(params)
+        assert message in lab.call("plan", "model.toml", expect=2).stderr

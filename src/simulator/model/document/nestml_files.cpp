@@ -6,6 +6,7 @@
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "simulator/model/values/nestml_source.hpp"
+#include "simulator/nestml/library.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -25,8 +26,9 @@ std::string in_utf8(std::string text) {
   return text;
 }
 
-std::optional<std::string> text_of(const std::filesystem::path& file) try {
-  return in_utf8(nestml::read_file(file));
+std::optional<std::string> text_of(const std::filesystem::path& folder, const std::string& name) try {
+  if (const auto text = nestml::library_text(name)) return std::string(*text);
+  return in_utf8(nestml::read_file(folder / name));
 } catch (const InputError&) {
   return {};
 }
@@ -41,7 +43,7 @@ void include_nestml_files(toml::table& document, const std::filesystem::path& fo
       if (!model || !names_nestml(*model.node()) || model["text"]) continue;
       const auto file = (model.is_table() ? model["file"] : model).value<std::string>();
       if (!file) continue;
-      if (!texts.contains(*file)) texts[*file] = text_of(folder / *file);
+      if (!texts.contains(*file)) texts[*file] = text_of(folder, *file);
       const std::optional<std::string>& text = texts.at(*file);
       if (!text) continue;
       if (!model.is_table()) section->insert_or_assign("model", toml::table{{"file", *file}});

@@ -8,6 +8,7 @@
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/nestml_source.hpp"
 #include "simulator/model/values/values.hpp"
+#include "simulator/nestml/library.hpp"
 #include "simulator/nestml/neuron.hpp"
 #include "simulator/numerics/distribution.hpp"
 
@@ -150,7 +151,47 @@ void read_defined_model(const Field& field, const ModelDraft& draft, DefinedMode
 const NeuronModel* read_neuron_model(const Field& field) {
   std::vector<Named<const NeuronModel*>> models;
   for (const NeuronModel& model : neuron_models()) models.emplace_back(model.name, &model);
+  // Only for the message, since names_nestml() has taken these.
+  for (const nestml::LibraryModel& model : nestml::library()) models.emplace_back(model.name, nullptr);
   return field.choice("neuron model", models);
+}
+
+using NumberedLists = std::map<std::string_view, std::vector<const NeuronParameter*>>;
+
+/// In NESTML, the parameters q_1, q_2 and so on can be given as one array q.
+NumberedLists numbered_lists(const NeuronModel& model) {
+  NumberedLists lists;
+  const auto find = [&](std::string_view name) {
+    const auto found = std::ranges::find(model.parameters, name, &NeuronParameter::name);
+    return found == model.parameters.end() ? nullptr : &*found;
+  };
+  for (const NeuronParameter& head : model.parameters) {
+    if (model.equations == nullptr || !head.name.ends_with("_1")) continue;
+    const std::string_view name = head.name.substr(0, head.name.size() - 2);
+    if (find(name) != nullptr) continue;
+    std::vector<const NeuronParameter*>& list = lists[name];
+    while (const NeuronParameter* next = find(fmt::format("{}_{}", name, list.size() + 1)))
+      list.push_back(next);
+  }
+  return lists;
+}
+
+/// The entries that an array lacks get the default of the last.
+void read_numbered_lists(const Table& params, const NumberedLists& lists, Population& population,
+                         const Model& model) {
+  for (const auto& [name, list] : lists) {
+    const std::optional<Field> field = params.find(name);
+    if (!field) continue;
+    if (!field->node().is_array() || field->elements().size() > list.size())
+      field->must_be(fmt::format("an array of at most {} entries", list.size()));
+    const std::vector<Field> entries = field->elements();
+    for (std::size_t i = 0; i < list.size(); ++i) {
+      if (params.find(list[i]->name)) field->refuse(fmt::format("give either {} or {}", name, list[i]->name));
+      population.parameters[list[i]->key] = i < entries.size()
+                                                ? read_value(entries[i], *list[i], population, model)
+                                                : Distribution::constant(list.back()->default_value);
+    }
+  }
 }
 
 void read_parameters(const Table& table, Population& population, const Model& model) {
@@ -163,7 +204,10 @@ void read_parameters(const Table& table, Population& population, const Model& mo
     names.push_back(parameter.name);
   if (!table.find("params")) return read_port_parameters({}, population, model);
   const Table params = table.get("params").table();
+  const NumberedLists lists = numbered_lists(*population.model);
+  for (const auto& [name, list] : lists) names.push_back(name);
   params.allow_only(names, fmt::format("parameter of {}", population.model->name));
+  read_numbered_lists(params, lists, population, model);
   for (const NeuronParameter& parameter : population.model->parameters) {
     if (const auto field = params.find(parameter.name); field && parameter.list_length == 0) {
       population.parameters[parameter.key] = read_value(*field, parameter, population, model);

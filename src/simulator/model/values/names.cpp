@@ -15,7 +15,7 @@ constexpr std::size_t most_listed = 20;
 
 /// What NEST's users are likely to ask for.
 constexpr std::string_view unsupported_names =
-    " parrot_neuron_ps izhikevich ignore_and_fire spike_train_injector mat2_psc_exp siegert_neuron"
+    " parrot_neuron_ps izhikevich ignore_and_fire spike_train_injector siegert_neuron"
     " stdp_dopamine_synapse stdp_pl_synapse_hom_hpc"
     " static_synapse_hpc static_synapse_hom_w tsodyks_synapse_hom quantal_stp_synapse"
     " bernoulli_synapse clopath_synapse cont_delay_synapse gap_junction"

@@ -1,11 +1,13 @@
 #include "simulator/model/values/nestml_source.hpp"
 
+#include "simulator/nestml/library.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 
 bool names_nestml(const toml::node& model) {
-  return model.is_table() || model.value_or(std::string_view()).ends_with(".nestml");
+  const std::string_view name = model.value_or(std::string_view());
+  return model.is_table() || name.ends_with(".nestml") || nestml::library_text(name).has_value();
 }
 
 nestml::Source read_nestml_source(const Field& model, const std::filesystem::path& folder) {
@@ -17,6 +19,7 @@ nestml::Source read_nestml_source(const Field& model, const std::filesystem::pat
     return {file ? file->text() : "the NESTML text", text->text(), name ? name->text() : ""};
   }
   const Field file = table ? table->get("file") : model;
+  if (const auto text = nestml::library_text(file.text())) return {file.text(), std::string(*text)};
   try {
     nestml::read_file(folder / file.text());
   } catch (const InputError& error) {
