@@ -354,10 +354,7 @@ TEST(SpikeHistory, RefusesGarbage) {
 TEST(Tsodyks2, ATripleSpikeOnAFreshSynapseHalvesEachTime) {
   const SynapseTypeSpec type = {"depressing", Tsodyks2Synapse{}};
   SourceTrace trace = initial_trace(type);
-  for (const double expected : {0.5, 0.25, 0.125}) {
-    advance_trace(type, 0.1, 700, trace);
-    EXPECT_EQ(release(trace), expected);
-  }
+  for (const double expected : {0.5, 0.25, 0.125}) EXPECT_EQ(advance_trace(type, 0.1, 700, trace), expected);
 }
 
 }  // namespace
