@@ -10,8 +10,8 @@ double third_release(std::string_view params) {
   const Model model =
       model_of(population("a", 1, "parrot_neuron") + synapse_type("t", "tsodyks_synapse", params));
   SourceTrace trace = initial_trace(model.synapse_types[1]);
-  for (const Step step : {10, 40, 55}) advance_trace(model.synapse_types[1], model.step_ms, step, trace);
-  return release(trace);
+  for (const Step step : {10, 40}) advance_trace(model.synapse_types[1], model.step_ms, step, trace);
+  return advance_trace(model.synapse_types[1], model.step_ms, 55, trace);
 }
 
 TEST(TsodyksSynapse, TakesTheLimitsOfEqualAndInfiniteTimeConstants) {
