@@ -78,6 +78,10 @@ class Simulation {
   /// For an application that is changed from outside while it runs: a digest of the changes that the state
   /// after `step` includes. Rank 0 is asked after save(), and for a saved step before load().
   virtual Digest history(Step /*step*/) const { return 0; }
+  /// For such an application, if it has taken back a change: the steps that may be stored with that change.
+  /// The run then goes on from an earlier save, and gives them up. Asked after connect(), and alike on all
+  /// processes.
+  virtual std::optional<Interval> taken_back() const { return {}; }
   /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
   /// checkpoint.
   virtual std::uint64_t state_bytes() const { return 0; }

@@ -103,6 +103,7 @@ class Runner {
     Context context = join();
     context.called_for = options_.last_step;
     context.record_policy = options_.record;
+    recovery_.taken_back = simulation_.taken_back();
     recovery_.passes_early_end = so_far_.passes_early_end;
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;

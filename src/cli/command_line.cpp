@@ -13,6 +13,7 @@
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/guards/intake.hpp"
 #include "launch/folder/guards/run_files.hpp"
+#include "launch/serving/recollection.hpp"
 #include "launch/start/members/task_environment.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
@@ -155,6 +156,10 @@ class CommandLine {
       throw InputError("a run keeps its model; to go on with changes, give --set to `spikemux branch`");
     })->group("");
     resume.add_option("--script-run", request_.script_run)->group("");
+    resume.add_option("--slice", request_.slice_steps)->group("");
+    resume.add_option("--script-entries", request_.script_place.entries)->group("");
+    resume.add_option("--script-step", request_.script_place.step)->group("");
+    resume.add_option("--asked-entries", request_.asked_entries)->group("");
     resume.add_flag("--temporary", request_.is_temporary)->group("");
 
     CLI::App& branch = add_command(
@@ -227,6 +232,18 @@ class CommandLine {
     serve.add_option("--slice", request_.slice_steps, "The script's min_delay, in steps")
         ->required()
         ->check(CLI::Range(Step{1}, sim::max_delay_steps));
+
+    const Command recollect = [](const Arguments& given) {
+      launch::recollect(given.request, given.descriptor);
+      return launch::exit_finished;
+    };
+    CLI::App& answers =
+        *add_command("answers", "For the Python package: what a kept run has told its script", recollect).group("");
+    add_model(answers);
+    add_out(answers);
+    add_options(answers, {"timeout"});
+    answers.add_option("--slice", request_.slice_steps)->required();
+    answers.add_option("--to", arguments_.descriptor)->required();
 
     const Command join = [](const Arguments& given) { return launch::join_crew(given.request, given.crew); };
     CLI::App& crew =

@@ -13,6 +13,7 @@ namespace spikemux::cli {
 struct Arguments {
   launch::Request request;
   launch::CrewOptions crew;
+  int descriptor = -1;  ///< For the output of `answers`.
   Path second_folder;
   std::vector<Path> other_folders;
   Path output;

@@ -12,6 +12,7 @@ From the script to the program:
 - description (wiring, stimuli, meters): the same as a model.
 - live (edits, messages, server, transcript): simulates that model. model_writer (stages): saves it.
 - recorders (arrivals, recording), learned, listing: bring spikes, samples and weights back.
+- recollection, earlier_start: give a script that is started again the answers of its kept runs.
 - crew: brings other machines into the runs of `live`.
 """
 

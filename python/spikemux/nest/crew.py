@@ -39,9 +39,9 @@ class Crew:
         with self._socket:
             self._start_chief()
 
-    def begin_run(self, number: int) -> Table:
+    def begin_run(self, number: int, kept_id: int) -> Table:
         """Waits for the other machines. Gives the options with which this one must start the run."""
-        answer = self._ask({"begin": number})
+        answer = self._ask({"begin": number, "run": kept_id})
         self.machines, self.was_stopped = answer["machines"], False
         return dict(answer["options"])
 

@@ -1,5 +1,6 @@
 """What goes wrong in a script, and where. Each error is of the class that NEST raises, if NEST raises one."""
 
+import contextlib
 import functools
 import inspect
 import os
@@ -142,7 +143,7 @@ def say(text: str) -> None:
 def script_line() -> str:
     """FILE:LINE of the call that led into this package."""
     frame = inspect.currentframe()
-    own = (PACKAGE, "<frozen", functools.__file__)  # A cached property is called from there.
+    own = (PACKAGE, "<frozen", functools.__file__, contextlib.__file__)  # Decorators call from those.
     while frame is not None and frame.f_code.co_filename.startswith(own):
         frame = frame.f_back
     return "?" if frame is None else f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"

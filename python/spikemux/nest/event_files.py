@@ -7,6 +7,7 @@ from pathlib import Path
 
 from ..interrupts import uninterrupted
 from ..sigterm import sigterm_passed_on_to
+from .earlier_start import EarlierStart
 from .errors import NESTError
 from .pending import on_failure
 
@@ -16,14 +17,16 @@ PIECE_BYTES = 1 << 16
 class EventFiles:
     """One for each thread. What a method does is undone if the `pending` call fails."""
 
-    def __init__(self, names: list[str], head: str, may_overwrite: bool, pending: ExitStack) -> None:
+    def __init__(self, names: list[str], head: str, may_overwrite: bool, earlier: EarlierStart, pending: ExitStack) -> None:
         """NEST begins its files anew with each Simulate or Prepare. Here, old ones stay for now."""
         self._paths = [Path(name).absolute() for name in names]
         self._head = head
         self._old: dict[Path, int] = {}  # With the size of the old text, once `write` has found it.
         for name, path in zip(names, self._paths, strict=True):
             try:
-                self._claim(path, may_overwrite, pending)
+                self._claim(path, may_overwrite or earlier.has_written(path), pending)
+                if not may_overwrite:
+                    earlier.note_written(path)
             except FileExistsError:
                 raise NESTError(f"the file {name} exists, and nest.overwrite_files is False") from None
             except (FileNotFoundError, NotADirectoryError, IsADirectoryError, PermissionError) as error:

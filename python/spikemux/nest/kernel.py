@@ -110,7 +110,7 @@ class Kernel:
     def _prepare(self, pending: ExitStack) -> Preparation:
         if self.preparation:
             raise NESTError("Prepare was called twice without Cleanup")
-        self.recorders.prepare(self.writer is None, pending)
+        self.recorders.prepare(self.writer is None, self.options.earlier_start, pending)
         self.waves.prepare()
         return Preparation(self.settings)
 

@@ -2,7 +2,7 @@
 
 The model of the first Simulate and the transcript give every result. So wherever the program is not at the
 script's clock, as after a Ctrl-C, in a forked child or after the loss of too many machines, another is
-started and taken there.
+started and taken there. A script that is itself started again finds its runs in the same order.
 """
 
 import errno
@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from ..interrupts import handlers_put_off, uninterrupted
 from ..model import Model, Table
-from ..program import as_options
+from ..program import PathLike, as_options
 from ..runs import Run
 from ..sigterm import sigterm_passed_on_to
 from .arrivals import NO_SAMPLES, Arrivals
@@ -36,8 +36,9 @@ from .nodes import Nodes
 from .options import Options
 from .parting_edit import PartingEdit
 from .pending import on_trial
+from .recollection import OtherScript, Recollection
 from .scratch import Scratch
-from .server import Server
+from .server import Command, Server
 from .settings import Settings
 from .stimuli import with_stimulus_tables
 from .transcript import Transcript
@@ -56,6 +57,10 @@ def is_disks_fault(error: BaseException, is_restart: bool) -> bool:
     """An error without a number is the script's own, such as the TimeoutError of its alarm."""
     number = error.errno if isinstance(error, OSError) else None
     return number == errno.EIO or (is_restart and bool(number))
+
+
+class Superseded(Exception):
+    """The script's earlier start has left this run here, and has gone on in the next."""
 
 
 class Script(Protocol):
@@ -203,7 +208,9 @@ class LiveRun:
                 server.terminate()
             return
         try:
-            if self.is_kept and self._is_in_step and self._server and self._server.is_open:
+            server = self._server
+            is_behind = server and server.earlier and server.earlier.has_simulated_further
+            if self.is_kept and self._is_in_step and server and server.is_open and not is_behind:
                 self._end_kept_run()
         finally:
             turn().release()
@@ -223,6 +230,8 @@ class LiveRun:
 
     def _finish(self) -> None:
         with self._caught_up() as server:
+            if server.earlier and server.earlier.is_whole_run():
+                return
             try:
                 server.require_whole_log()
                 server.finish()
@@ -249,9 +258,14 @@ class LiveRun:
                 return action()
             except BaseException as error:
                 crew, server = self._options.crew, self._server
+                server = server if server and server.has_started else None
                 has_ended = server and not server.is_open
+                if isinstance(error, OtherScript):  # No further run may begin if the script catches it.
+                    self._options.earlier_start.refusal = error
                 if not self._is_in_step:  # It must not go on computing for nobody.
                     self._dismiss()
+                if isinstance(error, Superseded):
+                    continue
                 machines = crew.machines if crew else 1
                 is_last = failures.count(machines) == MOST_RETRIES
                 if server and isinstance(error, RunStopped):
@@ -283,7 +297,7 @@ class LiveRun:
             if is_behind:
                 for request in self._transcript:
                     deque(server.ask(request), 0)
-                if self.is_kept:
+                if self.is_kept and server.has_started:
                     self._parting_edit.move_to(self._folder)
             yield server
 
@@ -299,6 +313,8 @@ class LiveRun:
         return replies
 
     def _start(self) -> Server:
+        if self._options.earlier_start.refusal:
+            raise self._options.earlier_start.refusal
         is_child = self._scratch is not None and not self._scratch.is_own
         self._dismiss()
         scratch = self._scratch = Scratch()
@@ -315,20 +331,39 @@ class LiveRun:
                 + (f" in {self._folder}" if kept else "")
             )
             self._was_lost = False
-        options = self._options.run_options | {"slice": self._slice_steps, "out": self._folder}
-        options["temporary"] = kept is None
-        if crew := self._options.crew:
-            options |= crew.begin_run(number)
-        with self._options.holding_kept_runs() as held, uninterrupted():
+        earlier = None
+        if kept and self._options.earlier_start.has_left(self._folder):
+            options = {"slice": self._slice_steps, "timeout": self._options.run_options.get("timeout")}
+            with refusals_at_script_lines(self._model_file):
+                earlier = Recollection(self._folder, self._model_file, options)
+        last_spikes = LastSpikes(nodes.neurons, self._settings.file_ms(1))
+        with uninterrupted():
             self.is_kept = kept is not None
-            self._server = Server(
-                [self._model_file, *as_options(options)],
-                scratch.holders + held,
-                crew.check_start if crew else None,
-                LastSpikes(nodes.neurons, self._settings.file_ms(1)),
-            )
+            self._server = Server(partial(self._command, number), last_spikes, earlier)
             self._at_exit = Finalize(None, self.close, exitpriority=0)
+        if not earlier:
+            self._server.start()
         return self._server
+
+    @contextmanager
+    def _command(self, number: int, place: Table) -> Iterator[Command]:
+        """With a `place`, the script goes on there with the run of its earlier start."""
+        assert self._scratch is not None
+        if place and self._options.earlier_start.has_left(self._folder.with_name(f"run-{number + 1}")):
+            raise Superseded
+        options = self._options.run_options | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
+        run_id = options.pop("script_run", 0)
+        if crew := self._options.crew:
+            options |= crew.begin_run(number, run_id)
+        if place:
+            self._parting_edit.take_over(self._folder)
+        words: list[PathLike] = ["resume"] if place else ["serve", self._model_file, "--out"]
+        with self._options.holding_kept_runs() as held:
+            yield Command(
+                [*words, self._folder, *as_options(options)],
+                self._scratch.holders + held,
+                crew.check_start if crew else None,
+            )
 
     def _dismiss(self) -> None:
         server, self._is_in_step = self._server, False
@@ -342,7 +377,7 @@ class LiveRun:
             if server:
                 server.kill()
         self._server = None
-        if server and self._options.crew:
+        if server and server.has_started and self._options.crew:
             self._options.crew.dismiss_run(self._folder)
         if self._at_exit:
             self._at_exit.cancel()

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS, READ_TRACES = range(1, 7)
-EVENTS, REFUSED = 1, 2
+DONE, EVENTS, REFUSED = range(3)
 
 # In these, neurons count from 0.
 SPIKE = np.dtype([("step", "<u4"), ("neuron", "<u4")])

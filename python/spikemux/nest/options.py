@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from .crew import Crew
+from .earlier_start import EarlierStart
 from .transcript import nameless_file
 from .workers import is_nest_ours
 
@@ -41,6 +42,7 @@ class Options:
         self.crew: Crew | None = None  # On the first of several machines.
         self.may_simulate = True
         self._tally = nameless_file() if out else None  # A byte for each, also the workers'.
+        self.earlier_start = EarlierStart(out)
 
     def next_run_number(self) -> int:
         """Runs that are not kept have a folder of their own."""
@@ -86,6 +88,7 @@ class Options:
             return options
         out = given["out"] and Path(given["out"])
         options = cls(out, None, given["progress"], given["run_options"], accepts_any_order, wiring)
+        options.earlier_start = EarlierStart(None)
         if options._tally is not None:
             os.close(options._tally)
             options._tally = os.open(given["tally"], os.O_WRONLY)

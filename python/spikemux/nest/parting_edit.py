@@ -28,6 +28,12 @@ class PartingEdit:
         self._folder = folder
         self._write()
 
+    def take_over(self, folder: Path) -> None:
+        """From the script's earlier start, whose last changes no longer count."""
+        for file in folder.glob("unsent-changes-*"):
+            file.unlink()
+        self.move_to(folder)
+
     def count_change(self, step: int) -> bool:
         """False if there are too many to work out their edit after each."""
         last, count = self._changes

@@ -20,6 +20,7 @@ from ..model import Table
 from ..nest_rules.sections import multimeter_keys, window
 from .arrivals import Arrivals
 from .devices import Devices
+from .earlier_start import EarlierStart
 from .event_files import EventFiles
 from .links import Link
 from .memo import Memo
@@ -122,9 +123,9 @@ class Recorders:
         ]
         return Harvest(spikes, samples, slice_steps, windows, spike_taps)
 
-    def prepare(self, writes_files: bool, pending: ExitStack) -> None:
+    def prepare(self, writes_files: bool, earlier: EarlierStart, pending: ExitStack) -> None:
         for recording in self.of_node.values():
-            recording.prepare(writes_files, pending)
+            recording.prepare(writes_files, earlier, pending)
 
     def write(self, events: dict[int, Events], pending: ExitStack) -> None:
         for node, recording in self.of_node.items():

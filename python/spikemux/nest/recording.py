@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from ..model import Table
 from .backends import FILE_LABEL
 from .devices import Devices
+from .earlier_start import EarlierStart
 from .event_files import EventFiles
 from .nodes import Nodes
 from .pending import on_failure
@@ -88,13 +89,13 @@ class Recording:
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
 
-    def prepare(self, writes_files: bool, pending: ExitStack) -> None:
+    def prepare(self, writes_files: bool, earlier: EarlierStart, pending: ExitStack) -> None:
         if not self._has_names:
             on_failure(pending, partial(setattr, self, "_has_names", False))
         self._has_names, self._files = self.values["record_to"] == "memory", None
         if writes_files and self.values["record_to"] == "ascii":
             may_overwrite = self._settings.values["overwrite_files"]
-            self._files = EventFiles(self.filenames(), self._head(), may_overwrite, pending)
+            self._files = EventFiles(self.filenames(), self._head(), may_overwrite, earlier, pending)
 
     def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]

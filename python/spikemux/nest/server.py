@@ -1,4 +1,7 @@
-"""A running `spikemux serve`. src/launch/serving/client.hpp says how it is reached."""
+"""All of a script's requests to one run pass here. src/launch/serving/client.hpp says how it is reached.
+
+If the script was started before, the kept run's answers come first, and the program starts only after them.
+"""
 
 import os
 import select
@@ -8,19 +11,29 @@ import struct
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
+from typing import NamedTuple
 
 import numpy as np
 
 from ..errors import InputError, RunStopped, SpikemuxError, error_for
 from ..forks import no_fork
+from ..interrupts import uninterrupted
+from ..model import Table
 from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
 from .last_spikes import LastSpikes
 from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in, read_state, take_summaries
+from .recollection import Recollection
 
 REQUEST_HEAD, REPLY_HEAD = struct.Struct("<IIQQ"), struct.Struct("<QQ")
 STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
+
+
+class Command(NamedTuple):
+    arguments: list[PathLike]
+    held: tuple[int, ...]  # Descriptors.
+    check_start: Callable[[], None] | None  # It is called again and again until the ranks have met.
 
 
 class Server:
@@ -28,62 +41,86 @@ class Server:
 
     def __init__(
         self,
-        arguments: list[PathLike],
-        held: tuple[int, ...],
-        check_start: Callable[[], None] | None,
+        command: Callable[[Table], AbstractContextManager[Command]],
         last_spikes: LastSpikes,
+        earlier: Recollection | None,
     ) -> None:
-        """`check_start` is called again and again until its ranks have met."""
+        """`command` gets the options that say how far the script has come with the `earlier` answers."""
         self.step = 0  # Up to which its events have come.
         self.last_spikes = last_spikes  # Up to that step.
+        self.earlier = earlier  # Until they run out.
         self.echoes = False
         self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
+        self._command = command
         self._entries = 0
         self._status: int | None = None
+        self._control: socket.socket | None = None
         self._stream: socket.socket | None = None
-        self._lines = file_for_messages()
         self._echoed = 0
-        self._check_start = check_start
-        self._control, self._group = start_detached(["serve", *arguments], self._lines, held)
+        self._check_start: Callable[[], None] | None = None
+
+    @property
+    def has_started(self) -> bool:
+        return self._control is not None
 
     @property
     def is_open(self) -> bool:
         """Not in a forked child."""
+        if self._control is None:
+            return self.earlier is not None and self.earlier.is_open
         return self._control.fileno() >= 0
 
     @property
     def awaits_machines(self) -> bool:
         return self._check_start is not None
 
+    def start(self) -> None:
+        place = {}
+        if earlier := self.earlier:
+            place = {"script_entries": self._entries, "script_step": self.step}
+            place |= {"asked_entries": earlier.asked_entries, "script_run": earlier.run_id}
+            self.earlier = None
+            earlier.close()
+        with self._command(place) as command, uninterrupted():
+            self._lines = file_for_messages()
+            self._check_start = command.check_start
+            self._control, self._group = start_detached(command.arguments, self._lines, command.held)
+
     def ask(self, request: Request) -> Iterator[bytearray]:
         """Gives the replies. Any exception but the InputError of a refusal leaves the server of no use."""
+        for kind, body in self._replies(request):
+            if kind == REFUSED:
+                raise InputError(body.decode(errors="replace"))
+            if kind == EVENTS:
+                self.last_spikes.add(take_summaries(body))
+                self.step = last_step_in(body)
+            yield body
+            if request.verb != ADVANCE or self.step == last_step_in(request.body):
+                break
+        self._entries += request.is_logged
+        self._echo()
+
+    def _replies(self, request: Request) -> Iterator[tuple[int, bytearray]]:
+        if self.earlier:
+            yield from self.earlier.replies(request)
+            self.start()
         while True:
             try:
-                yield from self._ask_once(request)
-                return
+                stream = self._send(request)
+                while True:
+                    kind, size = REPLY_HEAD.unpack(self._receive(stream, REPLY_HEAD.size))
+                    yield kind, self._receive(stream, size)
             except ConnectionError:  # A rank has died. The program goes back, and takes the request again.
                 self._hang_up()
 
-    def _ask_once(self, request: Request) -> Iterator[bytearray]:
+    def _send(self, request: Request) -> socket.socket:
         if self._stream is None and not self._connect():
             self.finish()
             raise RunStopped("a signal has ended the script's simulation")
         assert self._stream is not None
         head = REQUEST_HEAD.pack(request.verb, self.step, self._entries, len(request.body))
         self._stream.sendall(head + request.body, socket.MSG_NOSIGNAL)
-        is_whole = False
-        while not is_whole:
-            kind, size = REPLY_HEAD.unpack(self._receive(self._stream, REPLY_HEAD.size))
-            body = self._receive(self._stream, size)
-            if kind == REFUSED:
-                raise InputError(body.decode(errors="replace"))
-            if kind == EVENTS:
-                self.last_spikes.add(take_summaries(body))
-                self.step = last_step_in(body)
-            is_whole = request.verb != ADVANCE or self.step == last_step_in(request.body)
-            yield body
-        self._entries += request.is_logged
-        self._echo()
+        return self._stream
 
     def _receive(self, stream: socket.socket, size: int) -> bytearray:
         rest = memoryview(body := bytearray(size))
@@ -96,6 +133,7 @@ class Server:
 
     def _connect(self) -> bool:
         """False once the program has ended."""
+        assert self._control is not None
         while self._status is None:
             self._await(self._control)
             with no_fork:
@@ -116,6 +154,8 @@ class Server:
                 self._check_start()
 
     def _echo(self) -> None:
+        if self._control is None:
+            return
         size = os.fstat(self._lines.fileno()).st_size
         if self.echoes and size > self._echoed:
             print(self._text(self._echoed, size), end="", file=sys.stderr, flush=True)
@@ -134,6 +174,8 @@ class Server:
 
     def require_whole_log(self) -> None:
         """Only a request's number shows the program that its log has lost entries. Any answer will do."""
+        if self.earlier:
+            self.start()
         try:
             deque(self.ask(read_state(np.array([1]), "V_m")), 0)
         except SpikemuxError:
@@ -149,12 +191,14 @@ class Server:
 
     def _signal(self, number: signal.Signals) -> None:
         """Once all of its processes have ended, their group's number may be another's."""
-        if self.is_open and not has_news(self._control, 0, select.POLLHUP):
+        if self._control and self.is_open and not has_news(self._control, 0, select.POLLHUP):
             with suppress(ProcessLookupError):
                 os.killpg(self._group, number)
 
     def _wait(self) -> str:
-        if not self.is_open:
+        if self.earlier:
+            self.earlier.close()
+        if not (self._control and self.is_open):
             return ""
         self._check_start = None
         self._hang_up()

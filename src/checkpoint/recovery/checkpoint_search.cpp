@@ -98,7 +98,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   };
   for (const CheckpointId& id : all) {
     if (choice.id && (is_final() || id.step < choice.step())) break;
-    if (id.step < context.origin_step()) continue;
+    if (id.step < context.origin_step() || !options.stands(id.step)) continue;
     if (condemns && may_vanish(id)) {
       choice.condemned.push_back(id);
       continue;
@@ -156,6 +156,10 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
     choice = choose_checkpoint(context, folders, options, mark, unfinished, false, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == end) summary.reset();
+  if (!options.stands(end)) {
+    summary.reset();
+    choice.doubts_later_record = true;
+  }
   if (summary && !fits_summary(context, record, end, summary->counts)) {
     summary.reset();
     choice.doubts_later_record = true;

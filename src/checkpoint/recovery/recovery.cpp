@@ -250,20 +250,21 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   const Step saved = mark.saved;
   const Findings found = search_folders(context, options, mark, held, observer);
   const auto& [record, summary, choice] = found;
-  if (choice.step() < saved && !summary && !options.may_recompute) {
+  const bool is_wanted = options.stands(saved);
+  if (is_wanted && choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
-  if (!summary) refuse_loss_by_leavers(context, choice, mark, options);
+  if (is_wanted && !summary) refuse_loss_by_leavers(context, choice, mark, options);
   const std::optional<Mark> beyond = mark_beyond(context, mark);
   const Mark& furthest = beyond && beyond->saved <= options.last_step ? *beyond : mark;
-  if (furthest.saved > saved) {
+  if (furthest.saved > saved && options.stands(furthest.saved)) {
     refuse_loss_by_failed_reads(context, found, furthest, held, options);
     if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
   }
   context.witness->claim(context, simulation, choice.step(), choice.loss);
-  if (choice.step() < furthest.saved && is_first_on_machine(context.communicator)) {
+  if (choice.step() < furthest.saved && options.stands(furthest.saved) && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
 

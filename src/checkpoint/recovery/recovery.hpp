@@ -19,6 +19,9 @@ struct RecoveryOptions {
   std::uint64_t recoveries = 0;    ///< As far as this process knows.
   Mark reported = {};              ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted = {};  ///< Files that failed when they were last read, and are not yet mended.
+  std::optional<Interval> taken_back = {};  ///< See Simulation.
+
+  bool stands(Step step) const { return !taken_back || step < taken_back->first; }
 };
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:

@@ -186,7 +186,8 @@ void RunWitness::throw_if_passed() const {
 void RunWitness::claim(const Context& context, const Simulation& simulation, Step step,
                        const std::string& loss) {
   const auto objection = [&](const NamedSave& saved) -> std::string {
-    if (accepts_loss_) return {};
+    const std::optional<Interval> given_up = simulation.taken_back();
+    if (accepts_loss_ || (given_up && given_up->first <= saved.step && saved.step <= given_up->last)) return {};
     const std::string& address = context.witness_name.value().address;
     if (step < saved.step) {
       return fmt::format(

@@ -118,7 +118,7 @@ class Chief {
   }
 
   Packet answer_to(const Packet& question) try {
-    if (question.contains("begin")) return begin_run(question["begin"]);
+    if (question.contains("begin")) return begin_run(question["begin"], question["run"]);
     if (question.contains("dismiss")) {
       const std::vector<unsigned char> folder = question["dismiss"];
       return dismiss_run(std::string(folder.begin(), folder.end()));
@@ -129,10 +129,11 @@ class Chief {
     return failure(error);
   }
 
-  Packet begin_run(std::uint64_t run_number) {
+  /// `kept_id` is 0 unless the script goes on with a run.
+  Packet begin_run(std::uint64_t run_number, std::uint64_t kept_id) {
     call_roll();
     order_.run_number = run_number;
-    order_run(random_id());
+    order_run(kept_id != 0 ? kept_id : random_id());
     std::size_t processes = 0;
     for (const Machine machine : order_.machines) processes += layout_.ranks_on(machine).size();
     return {{"machines", order_.machines.size()},

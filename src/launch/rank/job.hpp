@@ -1,14 +1,25 @@
 // What all ranks on a machine are to do.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/manifest.hpp"
+#include "launch/folder/files/script_place.hpp"
+#include "launch/system/shared_array.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::launch {
+
+/// A script that was started again, and has had the stored answers up to that `place`.
+struct ScriptsReturn {
+  ScriptPlace place;
+  std::uint64_t asked_entries;  ///< One more than were answered, within an advance.
+  /// Once the log ends there. It outlives the ranks, since a later cut would take the script's new changes.
+  SharedArray<std::atomic<bool>> is_over{1};
+};
 
 struct Job {
   Path folder;
@@ -18,6 +29,8 @@ struct Job {
   bool is_served = false;         ///< A script drives the run, and says where it ends.
   double largest_share = 1;       ///< That --shares auto may give a rank here, as a multiple of an equal one.
   double largest_live_share = 0;  ///< Likewise, whose learned weights the memory holds twice, for a LiveMove.
+  bool is_temporary = false;  ///< Its script does not keep it.
+  std::shared_ptr<ScriptsReturn> scripts_return = {};
   Launchers launchers = {};
   bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
   bool can_be_evicted = false;  ///< Enough others are left for that.

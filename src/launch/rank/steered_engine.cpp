@@ -95,16 +95,46 @@ Digest SteeredEngine::connect() {
   job_.check_folder();
   saved_history_.reset();
   mend_scripts_model(communicator_, job_, monitor_.disk_watch());
-  const sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
-  if (communicator_.rank() == 0 && !director_)
-    director_.emplace(job_.folder, ChangeFile(log_copies_.disk(), log), job_.manifest, first_,
-                      job_.is_served);
-  if (director_) director_->connect();
-  log_copies_.update(director_ ? &director_->log() : nullptr, false);
+  sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
+  expect_return(log);
+  if (communicator_.rank() == 0 && (!director_ || taken_back_))
+    director_.emplace(job_, ChangeFile(log_copies_.disk(), log), monitor_.disk_watch());
+  if (director_) director_->connect(taken_back_.has_value());
+  if (!taken_back_) log_copies_.update(director_ ? &director_->log() : nullptr, false);
   model().origin = nullptr;
   agree_on_build();
   balanced_.connect();  // Its digest follows the gains.
   return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
+}
+
+void SteeredEngine::expect_return(sim::FoundLog& log) {
+  std::vector<std::uint64_t> steps(2);
+  if (communicator_.rank() == 0 && job_.scripts_return && !job_.scripts_return->is_over[0]) {
+    const ScriptPlace script = job_.scripts_return->place;
+    sim::KnownLog known(log.files, log.end);
+    while (known.place().entries < job_.scripts_return->asked_entries && known.next()) continue;
+    log.end = known.place();
+    steps = {std::min(log.end.goal.passed, script.step) + 1U, log.end.last_step};
+  }
+  steps = all_reduce(communicator_, Channel::main, steps, Reduction::max);
+  taken_back_.reset();
+  if (steps[0] == 0) return;
+  taken_back_ = {static_cast<Step>(steps[0]), static_cast<Step>(steps[1])};
+  if (log_copies_.reached() <= taken_back_->last) return;
+  throw InputError(
+      fmt::format("the run is saved up to step {}, but {} on the first machine is old, and has the script's "
+                  "answers only up to step {}; put the newer folder back, or choose another --out",
+                  log_copies_.reached(), job_.folder.string(), taken_back_->last));
+}
+
+void SteeredEngine::welcome_back() {
+  job_.check_folder();
+  log_copies_.shorten(director_ ? &director_->log() : nullptr);
+  if (director_) {
+    director_->welcome_back(job_.scripts_return->place);
+    job_.scripts_return->is_over[0] = true;
+  }
+  taken_back_.reset();
 }
 
 sim::Model SteeredEngine::unedited_model() const {
@@ -294,6 +324,7 @@ void SteeredEngine::wake_if_due() {
 }
 
 Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  if (taken_back_) welcome_back();
   if (const TimePoint now = std::chrono::steady_clock::now(); director_ && now > next_look_) {
     next_look_ = now + look_period;
     if (goal_.passed > interval.last && events_after_ < max_step && director_->is_deserted())
@@ -397,7 +428,7 @@ void SteeredEngine::secure_log(bool checks_all) {
     if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest, log_copies_.disk());
   };
   if (director_) {
-    director_->log().secure(checks_all);
+    director_->secure(checks_all);
     store(
         director_->log().end().last_step);  // first, so that those who share its folder find nothing to write
   }

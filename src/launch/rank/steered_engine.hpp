@@ -37,11 +37,17 @@ class SteeredEngine final : public Simulation {
   Totals totals() const override;
   Digest history(Step step) const override;
   std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
+  std::optional<Interval> taken_back() const override { return taken_back_; }
   Step last_step() const override { return final_step_; }
 
  private:
   sim::Model& model() { return job_.model; }
   sim::Engine& engine() { return balanced_.engine(); }
+
+  /// If the script has been started again: notes the steps that the end of its earlier start has decided.
+  void expect_return(sim::FoundLog& log);
+  /// Once the recovery has given those up. Until then the folders hold the earlier start's run, whole.
+  void welcome_back();
 
   sim::Model unedited_model() const;
   /// Only engines for the same weights can be connected, and a restarted rank knows only the first model. So
@@ -83,6 +89,7 @@ class SteeredEngine final : public Simulation {
   Outbound outbound_;
   LogCopies log_copies_;
 
+  std::optional<Interval> taken_back_;  // until welcome_back()
   Step step_ = 0;    // of the neurons
   Step passed_ = 0;  // of the synapses
   std::vector<Spike> held_;

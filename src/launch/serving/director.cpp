@@ -12,18 +12,18 @@ constexpr std::chrono::milliseconds idle_period(100);
 
 }  // namespace
 
-Director::Director(Path folder, ChangeFile file, const Manifest& manifest, const sim::Model& model,
-                   bool is_served)
-    : folder_(std::move(folder)),
+Director::Director(const Job& job, ChangeFile file, DiskWatch& disk_watch)
+    : folder_(job.folder),
       file_(std::move(file)),
-      slice_steps_(manifest.slice_steps),
-      first_goal_(model.last_step) {
-  if (is_served) {
+      slice_steps_(job.manifest.slice_steps),
+      first_goal_(job.model.last_step) {
+  if (job.is_served) {
     client_.emplace();
-  } else if (model.last_step < file_.end().last_step) {
+    if (!job.is_temporary) answers_.emplace(folder_, job.manifest.model, disk_watch);
+  } else if (first_goal_ < file_.end().last_step) {
     throw InputError(fmt::format(
         "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
-        file_.end().last_step * model.step_ms));
+        file_.end().last_step * job.model.step_ms));
   } else if (file_.end().goal.is_release()) {
     require_last_changes();
   }
@@ -33,13 +33,35 @@ void Director::require_last_changes() const {
   if (first_goal_ > file_.end().last_step) require_parting_edit(folder_, file_.read(), file_.end().last_step);
 }
 
-void Director::connect() {
+void Director::connect(bool returns) {
   waiting_.reset();
   has_parted_ = false;
+  is_returning_ = returns;
+  if (!returns) open_log();
+  if (client_) client_->connect();
+}
+
+void Director::open_log() {
   file_.renew();
-  if (!client_) return;
-  if (file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
-  client_->connect();
+  if (client_ && file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
+}
+
+void Director::welcome_back(ScriptPlace script) {
+  answers_.value().cut_at(script);
+  if (waiting_ && !has_parted_ && waiting_->verb == Verb::advance) answers_->add({script});
+  open_log();
+  const sim::LogPlace place = replay_.value().place();
+  replay_.emplace(file_.read(place));
+  is_returning_ = false;
+}
+
+void Director::receive() {
+  waiting_ = client_.value().receive(idle_period);
+  if (!waiting_) return;
+  script_ = {waiting_->number, waiting_->events_after};
+  if (!answers_ || is_returning_) return;
+  answers_->cut_at(script_);
+  if (waiting_->verb == Verb::advance) answers_->add({script_});
 }
 
 void Director::rewind() { changes_ = replay_.emplace(file_.read()).place().chain; }
@@ -53,11 +75,11 @@ Order Director::next(bool stops) {
   // A replay waits for the script too, which alone knows the events that it lacks.
   if (client_ && !waiting_ && !file_.end().goal.is_release()) {
     if (!stops && !has_parted_) {
-      waiting_ = client_->receive(idle_period);
+      receive();
       if (!waiting_ && !client_->is_gone()) return {};
     }
     if (!waiting_) waiting_ = part();
-    if (!waiting_) release();
+    if (!waiting_ && !is_returning_) release();
     if (waiting_ && waiting_->number > file_.end().entries) {
       throw Fault(  // The script still has them, so it may start anew.
           "changes.log and its spare were both damaged while the run went on, so some of the script's "
@@ -91,14 +113,13 @@ std::optional<Order> Director::part() {
 Order Director::take(Order order) {
   if (order.number <
       file_.end().entries) {  // The replay has just done it, and sent the events of an advance.
-    if (order.verb != Verb::advance) answer(Reply::done, {});
+    if (order.verb != Verb::advance) send(Reply::done, {});
     return {};
   }
   if (order.verb != Verb::advance) return open_.emplace(std::move(order));
   const auto last = ByteReader(order.body).get<Step>();
   if (last <= file_.end().last_step || last >= max_step) {
-    answer(Reply::refused,
-           text_bytes(fmt::format("a run can go on only to a later step below {}", max_step)));
+    send(Reply::refused, text_bytes(fmt::format("a run can go on only to a later step below {}", max_step)));
     return {};
   }
   sim::LogEntry entry = advance_to(last).entry();
@@ -112,11 +133,26 @@ void Director::accept() {
   file_.append({static_cast<sim::EntryKind>(open_->verb), std::move(open_->body)});
   changes_ = file_.end().chain;
   open_.reset();
-  answer(Reply::done, {});
+  send(Reply::done, {});
 }
 
 void Director::answer(Reply kind, ByteView body) {
+  if (answers_ && !has_parted_) {
+    Answer stored{script_, Verb::advance, kind, {}, {body.begin(), body.end()}};
+    if (kind != Reply::events) std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
+    answers_->add(stored);
+    script_.step = stored.step();
+  }
+  send(kind, body);
+}
+
+void Director::send(Reply kind, ByteView body) {
   if (!has_parted_) client_.value().send(kind, body);
+}
+
+void Director::secure(bool checks_all) {
+  file_.secure(checks_all);
+  if (answers_) answers_->sync();
 }
 
 bool Director::refuse(const std::string& why) {

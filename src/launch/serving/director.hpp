@@ -3,17 +3,20 @@
 #pragma once
 
 #include "launch/folder/files/change_file.hpp"
-#include "launch/serving/client.hpp"
+#include "launch/rank/job.hpp"
+#include "launch/serving/answer_file.hpp"
 
 namespace spikemux::launch {
 
 class Director {
  public:
-  /// Unless it `is_served`, only the parting edit can follow the changes in the log.
-  Director(Path folder, ChangeFile file, const Manifest& manifest, const sim::Model& model, bool is_served);
+  /// Unless the job is served, only the parting edit can follow the changes in the log.
+  Director(const Job& job, ChangeFile file, DiskWatch& disk_watch);
 
-  /// In every epoch.
-  void connect();
+  /// In every epoch. If the script `returns`, nothing is written before welcome_back().
+  void connect(bool returns);
+  /// Makes the log and the answers end where the returning script is.
+  void welcome_back(ScriptPlace script);
   /// Goes back to the log's first entry.
   void rewind();
   /// As sim::digest_of_changes(), of the orders given since rewind() and accepted.
@@ -26,14 +29,20 @@ class Director {
   void accept();
   /// False if the order is in the log, so that no script is there to hear of it.
   bool refuse(const std::string& why);
+  /// A kept run also stores it, unless the log tells it.
   void answer(Reply kind, ByteView body);
 
+  /// Before a checkpoint. See ChangeFile::secure().
+  void secure(bool checks_all);
+
   bool is_deserted() const { return client_ && client_->is_gone(); }
-  ChangeFile& log() { return file_; }
   const ChangeFile& log() const { return file_; }
 
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
+  void open_log();
+  void receive();
+  void send(Reply kind, ByteView body);
   void release();
   void require_last_changes() const;
   std::optional<Order> part();
@@ -44,11 +53,14 @@ class Director {
   Step slice_steps_;
   Step first_goal_;
   std::optional<Client> client_;
+  std::optional<AnswerFile> answers_;
+  ScriptPlace script_;  // with all answers so far
   std::optional<sim::KnownLog> replay_;
   Digest changes_ = 0;
   std::optional<Order> waiting_;  // for the end of the replay
   std::optional<Order> open_;     // from the script, and not yet accepted
   bool has_parted_ = false;       // so no order is a request of the script
+  bool is_returning_ = false;
 };
 
 }  // namespace spikemux::launch

@@ -75,8 +75,8 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
   const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
   sim::LogPlace end = place_of(source, own.end);
   refuse_parted_logs(source, own);
-  require_changes_until(static_cast<Step>(highest(std::max(stored.saved, stored.recorded))), folder_,
-                        manifest, end, is_served);
+  reached_ = static_cast<Step>(highest(std::max(stored.saved, stored.recorded)));
+  require_changes_until(reached_, folder_, manifest, end, is_served);
   if (manifest.script_end && end.entries < manifest.script_end->entries) {
     throw InputError(fmt::format(
         "{} has lost some of the script's changes up to step {} since the run was resumed; put it back, or "
@@ -155,6 +155,26 @@ LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) c
   }
   if (!is_known_to_hold(file_, checks_all ? sim::LogPlace() : copied_, copied_)) return everything;
   return is_known_to_hold(file_, copied_, end) ? nothing : new_entries;
+}
+
+void LogCopies::shorten(const ChangeFile* log) {
+  const sim::LogPlace end = place_of(0, log != nullptr ? log->end() : sim::LogPlace());
+  if (communicator_.machines().count() == 1) return;
+  // The script has left its own, and others may share its folder.
+  const std::optional<Bytes> edit = log != nullptr ? read_parting_edit(folder_, end.last_step) : std::nullopt;
+  std::optional<LogDraft> draft;
+  if (keeps_ && log == nullptr) draft.emplace(*disk_, file_);
+  pass_on(log != nullptr ? std::optional(log->read()) : std::nullopt, 0, end.bytes,
+          [&](std::uint64_t, ByteView bytes) {
+            if (draft) draft->write(bytes);
+          });
+  if (draft) {
+    remove_parting_edit(*disk_, folder_, end.last_step);
+    draft->install();
+  }
+  communicator_.barrier(Channel::main);
+  if (edit) add_parting_edit(*disk_, folder_, end.last_step, *edit);
+  copied_ = end;
 }
 
 sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {

@@ -7,7 +7,7 @@
 
 namespace spikemux::launch {
 
-/// settle() and update() are collective. The first rank of each machine keeps its copy.
+/// settle(), shorten() and update() are collective. The first rank of each machine keeps its copy.
 class LogCopies {
  public:
   LogCopies(Communicator& communicator, const Path& folder, const std::function<void()>& check_folder,
@@ -18,6 +18,10 @@ class LogCopies {
   /// has stored steps that it does not reach. Unless the script is there, the first rank also gets the
   /// parting edit.
   sim::FoundLog settle(const Manifest& manifest, bool is_served);
+  /// The last step that any machine had saved or recorded at settle().
+  Step reached() const { return reached_; }
+  /// Makes every copy but the first rank's end where its `log` does, and drops their parting edit.
+  void shorten(const ChangeFile* log);
   /// Makes every copy hold the first rank's `log`, which is null elsewhere, and syncs it. With `checks_all`,
   /// it also looks for damage in what was copied before. Returns the log's end.
   sim::LogPlace update(const ChangeFile* log, bool checks_all);
@@ -45,6 +49,7 @@ class LogCopies {
   bool keeps_;
   Path folder_;
   Path file_;
+  Step reached_ = 0;
   sim::LogPlace copied_;  // in this epoch
   std::optional<std::uint64_t> inode_at_start_;
 };

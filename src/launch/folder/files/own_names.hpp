@@ -8,6 +8,8 @@
 
 namespace spikemux::launch {
 
+inline constexpr const char* answers_name = "answers.log";
+
 /// Whether `name` is a decimal number between `prefix` and `suffix`.
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix = {});
 

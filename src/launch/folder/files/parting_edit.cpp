@@ -52,6 +52,10 @@ void add_parting_edit(Disk& disk, const Path& folder, Step step, ByteView edit) 
     replace_file(file, with_checksum({reinterpret_cast<const char*>(edit.data()), edit.size()}), disk);
 }
 
+void remove_parting_edit(Disk& disk, const Path& folder, Step step) {
+  if (const Path file = file_of(folder, step); is_there(file)) disk.remove(file);
+}
+
 std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log, Step last_step) {
   std::optional<Bytes> edit = read_parting_edit(folder, last_step);
   if (!edit) return {};

@@ -14,6 +14,7 @@ namespace spikemux::launch {
 std::optional<Bytes> read_parting_edit(const Path& folder, Step step);
 /// Unless the folder has one.
 void add_parting_edit(Disk& disk, const Path& folder, Step step, ByteView edit);
+void remove_parting_edit(Disk& disk, const Path& folder, Step step);
 
 /// That of the log's `last_step`, unless the log ends with it.
 std::optional<Bytes> unlogged_parting_edit(const Path& folder, sim::KnownLog log, Step last_step);

@@ -288,6 +288,10 @@ bool FolderLock::try_enter() {
          try_lock(file_, folder_lock(Inode(opened_folder_, folder_)), LockMode::shared);
 }
 
+bool is_in_use(const Path& folder) {
+  return is_there(lock_file(folder)) && locked_by_another(open_or_create(lock_file(folder)), {first_member, 0});
+}
+
 std::function<bool(Rank member)> members_in(const Path& folder) {
   return [file = std::make_shared<Descriptor>(open_or_create(lock_file(folder)))](Rank member) {
     return locked_by_another(*file, {first_member + member, 1});

@@ -89,6 +89,9 @@ class FolderLock {
   std::optional<Tenure> tenure_;
 };
 
+/// Whether any command holds the lock of `folder`.
+bool is_in_use(const Path& folder);
+
 /// Tells whether a member holds the lock of `folder` at the moment. The caller must be one of them.
 std::function<bool(Rank member)> members_in(const Path& folder);
 

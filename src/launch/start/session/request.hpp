@@ -4,6 +4,7 @@
 #include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/options.hpp"
+#include "launch/folder/files/script_place.hpp"
 #include "simulator/model/document/model_file.hpp"
 
 namespace spikemux::launch {
@@ -17,8 +18,10 @@ struct Request {
   sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   std::optional<Step> from_step;   ///< The origin's last saved step, where its files leave that open.
-  Step slice_steps = 0;            ///< Only for `serve`: its script's min_delay.
+  Step slice_steps = 0;            ///< On a script's own machine: its min_delay.
   std::uint64_t script_run = 0;    ///< The id that a script on several machines has given its run.
+  ScriptPlace script_place;        ///< Of a script that resumes its kept run.
+  std::uint64_t asked_entries = 0;  ///< See ScriptsReturn.
   std::optional<Path> changes;     ///< Only for `reference`: a script's log.
   bool is_temporary = false;       ///< A script's run that is not kept.
   bool resume_if_started = false;

@@ -281,6 +281,8 @@ void Session::tell(const Outcome& outcome, const std::string& further_advice) co
   if (lock_->has_lost_folder() || (request_.is_served() && group_.member != 0)) return;
   say(describe_saved());
   if (!further_advice.empty()) say(further_advice);
+  if (request_.is_served() && !request_.is_temporary)
+    say("the script goes on from there if it is started again with the same --out; only without it,");
   say("to go on: " + command_to_go_on(request_, unstored_options()));
 }
 

@@ -388,6 +388,9 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     job_.model = load_model_copy(job_.folder, job_.manifest);
   }
   job_.is_served = request_.is_served();
+  job_.is_temporary = request_.is_temporary;
+  if (request_.slice_steps > 0 && !request_.model_file && !job_.scripts_return)
+    job_.scripts_return = std::make_shared<ScriptsReturn>(request_.script_place, request_.asked_entries);
   job_.witness =
       witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
