@@ -118,6 +118,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [parting-edit](parting-edit.md) | A kept run gets a script's last changes even if the script is killed, or says that it lacks them. | |
 | [statuses-with-true-values](statuses-with-true-values.md) | A status holds only values that are true, and no stand-ins. | |
 | [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
+| [scripts-that-go-on](scripts-that-go-on.md) | A script that is started again gets its earlier answers from the kept run, and then goes on live. | |
 | [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
 | [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
 | [one-script-many-machines](one-script-many-machines.md) | Only the first machine runs the script, and the others serve it. | |
