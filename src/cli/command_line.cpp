@@ -238,7 +238,8 @@ class CommandLine {
       return launch::exit_finished;
     };
     CLI::App& answers =
-        *add_command("answers", "For the Python package: what a kept run has told its script", recollect).group("");
+        *add_command("answers", "For the Python package: what a kept run has told its script", recollect)
+             .group("");
     add_model(answers);
     add_out(answers);
     add_options(answers, {"timeout"});

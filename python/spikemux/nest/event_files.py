@@ -17,7 +17,9 @@ PIECE_BYTES = 1 << 16
 class EventFiles:
     """One for each thread. What a method does is undone if the `pending` call fails."""
 
-    def __init__(self, names: list[str], head: str, may_overwrite: bool, earlier: EarlierStart, pending: ExitStack) -> None:
+    def __init__(
+        self, names: list[str], head: str, may_overwrite: bool, earlier: EarlierStart, pending: ExitStack
+    ) -> None:
         """NEST begins its files anew with each Simulate or Prepare. Here, old ones stay for now."""
         self._paths = [Path(name).absolute() for name in names]
         self._head = head

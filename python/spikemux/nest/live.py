@@ -351,7 +351,9 @@ class LiveRun:
         assert self._scratch is not None
         if place and self._options.earlier_start.has_left(self._folder.with_name(f"run-{number + 1}")):
             raise Superseded
-        options = self._options.run_options | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
+        options = (
+            self._options.run_options | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
+        )
         run_id = options.pop("script_run", 0)
         if crew := self._options.crew:
             options |= crew.begin_run(number, run_id)

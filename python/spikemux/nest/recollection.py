@@ -44,7 +44,9 @@ class Recollection:
             self._start(["answers", model_file, "--out", folder, *as_options(options)], stack)
             self._part, self._code, self._body = HEAD, 0, bytearray()
             self._take()
-            is_same, self.run_id, self._simulated_entries, self._has_finished = struct.unpack("<4Q", self._take())
+            is_same, self.run_id, self._simulated_entries, self._has_finished = struct.unpack(
+                "<4Q", self._take()
+            )
             if not is_same:
                 raise OtherScript(folder, _other_network(model_file, folder / "model"))
             self._close = stack.pop_all().close

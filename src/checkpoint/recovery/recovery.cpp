@@ -264,7 +264,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
   }
   context.witness->claim(context, simulation, choice.step(), choice.loss);
-  if (choice.step() < furthest.saved && options.stands(furthest.saved) && is_first_on_machine(context.communicator)) {
+  if (choice.step() < furthest.saved && options.stands(furthest.saved) &&
+      is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
 

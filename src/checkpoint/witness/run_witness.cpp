@@ -187,7 +187,8 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
                        const std::string& loss) {
   const auto objection = [&](const NamedSave& saved) -> std::string {
     const std::optional<Interval> given_up = simulation.taken_back();
-    if (accepts_loss_ || (given_up && given_up->first <= saved.step && saved.step <= given_up->last)) return {};
+    if (accepts_loss_ || (given_up && given_up->first <= saved.step && saved.step <= given_up->last))
+      return {};
     const std::string& address = context.witness_name.value().address;
     if (step < saved.step) {
       return fmt::format(

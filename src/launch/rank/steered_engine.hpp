@@ -90,8 +90,8 @@ class SteeredEngine final : public Simulation {
   LogCopies log_copies_;
 
   std::optional<Interval> taken_back_;  // until welcome_back()
-  Step step_ = 0;    // of the neurons
-  Step passed_ = 0;  // of the synapses
+  Step step_ = 0;                       // of the neurons
+  Step passed_ = 0;                     // of the synapses
   std::vector<Spike> held_;
   sim::Advance goal_;
   Step events_after_ = max_step;

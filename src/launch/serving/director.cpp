@@ -139,7 +139,8 @@ void Director::accept() {
 void Director::answer(Reply kind, ByteView body) {
   if (answers_ && !has_parted_) {
     Answer stored{script_, Verb::advance, kind, {}, {body.begin(), body.end()}};
-    if (kind != Reply::events) std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
+    if (kind != Reply::events)
+      std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
     answers_->add(stored);
     script_.step = stored.step();
   }

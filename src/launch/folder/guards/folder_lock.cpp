@@ -289,7 +289,8 @@ bool FolderLock::try_enter() {
 }
 
 bool is_in_use(const Path& folder) {
-  return is_there(lock_file(folder)) && locked_by_another(open_or_create(lock_file(folder)), {first_member, 0});
+  return is_there(lock_file(folder)) &&
+         locked_by_another(open_or_create(lock_file(folder)), {first_member, 0});
 }
 
 std::function<bool(Rank member)> members_in(const Path& folder) {

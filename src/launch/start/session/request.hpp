@@ -22,8 +22,8 @@ struct Request {
   std::uint64_t script_run = 0;    ///< The id that a script on several machines has given its run.
   ScriptPlace script_place;        ///< Of a script that resumes its kept run.
   std::uint64_t asked_entries = 0;  ///< See ScriptsReturn.
-  std::optional<Path> changes;     ///< Only for `reference`: a script's log.
-  bool is_temporary = false;       ///< A script's run that is not kept.
+  std::optional<Path> changes;      ///< Only for `reference`: a script's log.
+  bool is_temporary = false;        ///< A script's run that is not kept.
   bool resume_if_started = false;
   bool allows_no_effect = false;  ///< Of a branch's changes.
   bool accepts_earlier_results = false;
