@@ -144,7 +144,8 @@ def test_it_goes_on_within_a_long_call_after_resets_and_new_starts(tmp_path, mon
         + """
 import signal, spikemux, threading
 def end_once_saved():
-    while not os.path.exists("kept/run-3/record") or spikemux.Run("kept/run-3").status().last_saved_step < 2000:
+    run = "kept/run-3"
+    while not os.path.exists(run + "/record") or spikemux.Run(run).status().last_saved_step < 2000:
         time.sleep(0.01)
     os.kill(os.getpid(), int(os.environ["ENDS"]))
 trial()

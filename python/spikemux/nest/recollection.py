@@ -9,6 +9,7 @@ import signal
 import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from io import BufferedReader, FileIO
 from pathlib import Path
 
 from ..errors import InputError, error_for
@@ -55,7 +56,7 @@ class Recollection:
         self._messages = stack.enter_context(file_for_messages())
         with no_fork:
             ours, theirs = os.pipe()
-            self._pipe = stack.enter_context(open(ours, "rb", buffering=1 << 16))
+            self._pipe = stack.enter_context(BufferedReader(FileIO(ours), 1 << 16))
             try:
                 self._control, group = start_detached([*arguments, "--to", theirs], self._messages, (theirs,))
             finally:

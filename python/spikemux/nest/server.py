@@ -84,7 +84,7 @@ class Server:
         with self._command(place) as command, uninterrupted():
             self._lines = file_for_messages()
             self._check_start = command.check_start
-            self._control, self._group = start_detached(command.arguments, self._lines, command.held)
+            self._control, self._group = start_detached([*command.arguments], self._lines, command.held)
 
     def ask(self, request: Request) -> Iterator[bytearray]:
         """Gives the replies. Any exception but the InputError of a refusal leaves the server of no use."""
