@@ -36,6 +36,9 @@ A member that would have to change a common file still takes its turn. A followe
 
 Each launcher also searched the whole folder for corruption, with six look-ups for each other machine. Only a folder of one machine can be set aside, so that question now comes first.
 
+The first to enter a used folder also made four calls for each machine, one after the other: it looked for links among the machines' files, and removed their places and status files. With 256 ranks that was 1.15 s of a resume, while all waited.
+The listing now tells which names are links, and up to 64 threads share the removals.
+
 ## Results
 
 `bench/checkpoint/shared_folder.py` ran once for each row, with 16 links, on 16 cores of a machine with a load above 100. So trust the counts, and the differences that the delay makes.

@@ -13,6 +13,7 @@
 #include "launch/folder/guards/links.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/many_files.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -187,9 +188,9 @@ void StatusFile::remove() {
 
 void StatusFile::supersede_others() {
   const auto disk = make_system_disk();
-  for (const Path& path : status_files(folder_)) {
+  for_many_files(status_files(folder_), [&](const Path& path) {
     if (path != path_) disk->remove(path);
-  }
+  });
 }
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder) {

@@ -60,7 +60,8 @@ void refuse_links(const Path& folder) try {
     if (!first) first = link;
     commands.push_back(std::move(command));
   };
-  for (const std::string& name : names_in(folder)) {
+  for (const auto& [entry, type] : entries_of(folder)) {
+    const std::string name = entry.filename();
     const Path path = root / name;
     if (is_transient_name(name)) {
       for (const Path& each : {path, path / "notes"}) {
@@ -73,7 +74,7 @@ void refuse_links(const Path& folder) try {
       refuse_mount(path);
       if (const std::optional<Path> link = is_a_link(path) ? path : link_in(path))
         add(*link, command_to_replace(path));
-    } else if (is_own_file(name) && is_a_link(path) && is_there(path)) {
+    } else if (is_own_file(name) && type == std::filesystem::file_type::symlink && is_there(path)) {
       add(path, command_to_replace(path));
     }
   }

@@ -9,6 +9,7 @@
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/many_files.hpp"
 #include "launch/system/open_files.hpp"
 #include "launch/system/secret.hpp"
 
@@ -58,12 +59,12 @@ Tenure::Tenure(const Path& folder, Rank member, const std::function<bool()>& is_
   const auto disk = make_system_disk();
   disk->make_folder(status);
   // Listed before the question, so that a sleep after it removes nothing of a later command.
-  const std::vector<Path> earlier = tenures_in(status), drafts = drafts_in(folder, earlier);
+  std::vector<Path> earlier = tenures_in(status);
+  const std::vector<Path> drafts = drafts_in(folder, earlier);
   open_or_create(file_);
   const bool alone = is_alone();
-  for (const Path& each : earlier) {
-    if (alone || place_of(each) == place_of(file_)) disk->remove(each);
-  }
+  if (!alone) std::erase_if(earlier, [&](const Path& each) { return place_of(each) != place_of(file_); });
+  for_many_files(earlier, [&](const Path& each) { disk->remove(each); });
   if (alone) std::ranges::for_each(drafts, remove_tree);
 }
 
