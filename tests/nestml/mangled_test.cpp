@@ -105,6 +105,13 @@ void run_neuron(const std::string& text) {
 void run_synapse(const std::string& text) {
   const auto rule = nestml::define_synapse({"m", text}, 0.1).rule;
   if (!rule) return;
+  if (rule->plasticity == Plasticity::release) {
+    const DefinedRelease model(rule);
+    SourceTrace trace = model.initial_trace();
+    const double* decays = nullptr;
+    DefinedRelease::TraceRule(model, 0.1).advance(0, 5, decays, trace);
+    return;
+  }
   const DefinedSynapse model(rule);
   Learned synapse = {1, 0};
   model.at_target_spike(synapse, {1, 1});
@@ -134,6 +141,7 @@ void try_mangled(const std::vector<std::string>& names, void (*run)(const std::s
 
 TEST(MangledNestml, NeuronsRunOrAreRefused) { try_mangled({"alpha", "plateau"}, run_neuron); }
 TEST(MangledNestml, SynapsesRunOrAreRefused) { try_mangled({"pair", "tagged"}, run_synapse); }
+TEST(MangledNestml, OtherSynapsesRunOrAreRefused) { try_mangled({"rewarded", "pools"}, run_synapse); }
 
 }  // namespace
 }  // namespace spikemux::sim::test

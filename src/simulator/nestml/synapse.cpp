@@ -299,6 +299,7 @@ class Rule final : public RuleDefinition {
       if (each.is_constant() && !moves_weight) {
         values_[each.leaf] = each.initial;
       } else if (each.at_modulator != each.leaf) {
+        if (level_) refuse(each.place, "a modulator's spikes may change only '{}'", level_->name);
         level_ = each;
         fix_parameters_of({each.decay});
       } else if (moves_weight) {
