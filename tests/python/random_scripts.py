@@ -6,6 +6,7 @@ Unless they are `noisy` they draw nothing, so NEST gives the same.
 import random
 
 import numpy as np
+from random_protocols import Protocol
 
 LEARNING = "stdp_pl_synapse_hom"
 MODELS = {"iaf_psc_exp": 1.0, "iaf_psc_alpha": 0.5, "iaf_psc_delta": 1 / 64}  # With a size of weights.
@@ -22,6 +23,7 @@ class Script:
         self.neurons = self.first + self.second
         self.connect_neurons()
         self.connect_devices()
+        self.protocol = Protocol(self, seed)
 
     def pick(self, *values):
         return self.draw.choice(values)
@@ -178,8 +180,10 @@ class Script:
             for action in self.draw.sample(actions, self.pick(0, 2, 4)):
                 between()
                 action()
+            self.protocol.act()
         self.nest.Simulate(20)
         self.read_learned()
+        self.protocol.read()
         self.readings += [self.recorder.events[key] for key in ("senders", "times")]
         return [
             *self.readings,

@@ -134,3 +134,14 @@ def test_only_workers_get_this_nest_where_another_comes_first_on_the_path(start,
     result = run_text(BESIDE_NEST, *options, arguments=start.split(), folder=tmp_path)
     assert result.stdout == "spikemux.nest spikemux.nest\nnest\n", result.stderr
     assert len(list(tmp_path.glob("kept/run-*/report.json"))) == 2
+
+
+def test_an_option_gives_this_nest_to_a_python_that_a_command_starts(tmp_path, monkeypatch):
+    (tmp_path / "installed").mkdir()
+    (tmp_path / "installed/nest.py").touch()
+    (tmp_path / "trial.py").write_text(TRIAL + "print(simulate())")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "installed"), prepend=":")
+    driver = "import os, sys\nfor _ in range(2): assert os.system(f'{sys.executable} trial.py') == 0"
+    result = run_text(driver, "--subprocesses", "--threads", "1", "--out", "kept", folder=tmp_path)
+    assert result.stdout == "spikemux.nest\n" * 2, result.stderr
+    assert len(list(tmp_path.glob("kept/run-*/report.json"))) == 2

@@ -133,7 +133,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
 @pytest.mark.parametrize(
     "call, named",
     [
-        ("a.set(frozen=True)", "frozen of iaf_psc_exp"),
+        ("nest.Create('noise_generator').set(frozen=True)", "frozen of noise_generator"),
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
         ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
         ("a.set(delta=nest.random.uniform())", "delta of iaf_psc_exp"),
@@ -162,7 +162,11 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(a, a, syn_spec='clopath_synapse')", "clopath_synapse"),
         ("nest.Create('glif_psc').get('has_connections')", "has_connections"),
         ("nest.Create('iaf_psc_exp_multisynapse').get()['has_connections']", "has_connections"),
-        ("nest.Connect(a, nest.Create('parrot_neuron'), syn_spec={'receptor_type': 1})", "receptor_type"),
+        (
+            "nest.Connect(a, nest.Create('parrot_neuron') + nest.Create('iaf_psc_exp_multisynapse'), "
+            "syn_spec={'receptor_type': 1})",
+            "receptor_type",
+        ),
         ("nest.Connect(nest.Create('dc_generator'), a, syn_spec={'receptor_type': 1})", "receptor_type"),
         ("nest.Create('iaf_psc_exp_multisynapse', params={'tau_syn': []})", "without entries"),
         ("nest.Connect(a, a, {'rule': 'one_to_one', 'make_symmetric': True})", "make_symmetric"),

@@ -118,3 +118,27 @@ nest.Simulate(20)
     result = python("-m", "spikemux.nest", "--write-model", "model.toml", "script.py", folder=tmp_path)
     assert result.returncode == 0, result.stderr
     assert '{ file = "mat2_psc_exp" }' in (tmp_path / "model.toml").read_text()
+
+
+def test_a_rule_takes_new_parameters_and_each_synapse_its_own_first_state(tmp_path):
+    options = {"neuron_synapse_pairs": [PAIR], "weight_variable": {"pair_synapse": "w", "pools_synapse": "w"}}
+    text = f"""generate_nest_target({[*FILES, str(DATA / "pools.nestml")]}, codegen_opts={options})
+import numpy as np
+nest.Install("nestmlmodule")
+cells = nest.Create("alpha_neuron__with_pair_synapse", 3, {{"I_e": [500.0, 600.0, 700.0]}})
+for model in ("pair_synapse__with_alpha_neuron", "stdp_synapse"):
+    nest.Connect(cells, cells, syn_spec={{"synapse_model": model, "weight": 50.0}})
+parrot, targets, pools = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp", 99), np.linspace(0, 1, 99)
+nest.Connect(nest.Create("spike_generator", params={{"spike_times": [8.0]}}), parrot)
+nest.Connect(parrot, targets, syn_spec={{"synapse_model": "pools_synapse", "pool": pools[:, None]}})
+nest.Simulate(100)
+nest.GetConnections(cells, cells).set({{"lambda": 0.2, "alpha": 2.0}})
+nest.Simulate(100)
+np.testing.assert_allclose(*np.split(np.array(nest.GetConnections(cells, cells).weight), 2), 1e-9)
+share = 0.3 + 0.7 * 0.1 * np.exp(-9 / 40)
+left = (1 + (pools - 1) * np.exp(-9 / 90)) * (1 - share)
+np.testing.assert_allclose(nest.GetConnections(parrot).pool, left)
+nest.GetConnections(cells[0], cells).set({{"lambda": 0.0}})
+"""
+    result = run_text(IMPORTS + text, folder=tmp_path)
+    assert result.returncode == 2 and "a new lambda for only some connections" in result.stderr, result.stderr

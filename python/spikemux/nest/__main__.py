@@ -22,6 +22,7 @@ from .main_module import run_as_main
 from .options import Options
 from .provision import provide
 from .slurm_step import machines_of_tasks
+from .workers import ON_PATH
 
 RUN_OPTIONS = (
     "processes",
@@ -63,6 +64,11 @@ def parse_arguments() -> tuple[Options, list[str]]:
         help="let the script set connections by position where NEST has no one order",
     )
     parser.add_argument(
+        "--subprocesses",
+        action="store_true",
+        help="give this nest also to each Python that the script starts by a command",
+    )
+    parser.add_argument(
         "--wiring",
         choices=("by-target", "by-source"),
         help="by-source draws static synapses at each spike instead of storing them",
@@ -75,6 +81,8 @@ def parse_arguments() -> tuple[Options, list[str]]:
     command = given.pop("command")
     if not command or not Path(command[0]).is_file():
         parser.error(f"there is no script {command[0]}" if command else "name a script")
+    if given.pop("subprocesses"):
+        os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [ON_PATH, os.environ.get("PYTHONPATH")]))
     # An interactive shell or a batch script may only have inherited them, which the program can tell.
     if any(name in os.environ for name in TASK_COUNTS) and (tasks := int(call("tasks"))) > 1:
         if given["write_model"]:

@@ -15,6 +15,7 @@ from ..nest_rules.synapses import SynapseRules, defined_synapse, synapse_rules
 from ..nest_rules.values import ValueRules
 from .conversion import by_position, converted
 from .errors import NESTError, UnknownModelName, WrongObject, unaccessed, unsupported
+from .freezing import may_freeze
 from .nestml_modules import definition_of
 from .parameters import Parameter
 from .settings import MS_PER_TIC, Settings
@@ -97,6 +98,8 @@ class NestModel:
         """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
         self.check_keys(values)
         for key in self.rules.obstacles(values):
+            if key == "frozen" and may_freeze(self):
+                continue
             raise unsupported(f"{key} of {self.name}, other than its default")
         return {
             key: converted(key, by_position(value), self.defaults[key], key in self.rules.signed)

@@ -25,6 +25,7 @@ from .nodes import Ids, Nodes
 from .pending import on_failure
 from .settings import Settings
 from .stimuli import Stimuli
+from .type_values import TypeValues
 from .weight_recorders import sections_of_weight_recorders
 from .wiring import Wiring
 
@@ -61,6 +62,7 @@ class Description:
         meters = [
             each.version for link in self._links("multimeter", "neuron") for each in self._senders(link)
         ]
+        self._refuse_frozen_samples()
         probes = memo.get("probes", meters, lambda: dict(self._probes()))
         with uninterrupted():
             memo.get(
@@ -82,6 +84,7 @@ class Description:
                 "from_script": True,
             },
             "synapse_type": types,
+            "synapse_values": self.wiring.synapse_values(),
             "population": self._populations(),
             "projection": memo.get(
                 "projections", [self.wiring, removals.by_link, *scalings], self.wiring.projections
@@ -97,7 +100,9 @@ class Description:
         """An earlier model with the present ones."""
         types = self._synapse_types()
         simulation = document["simulation"] | {"longest_tau_plus": self._longest_tau_plus}
-        return document | {"simulation": simulation, "synapse_type": types}
+        assert self.wiring is not None
+        values = self.wiring.synapse_values()
+        return document | {"simulation": simulation, "synapse_type": types, "synapse_values": values}
 
     def _update_stimuli(self, feeds: list[Feed], first_step: int, pending: ExitStack) -> None:
         before = self._stimuli
@@ -118,7 +123,7 @@ class Description:
         """A longer tau_plus costs a repetition of all so far. So from the first on, any is provided for."""
         assert self.wiring is not None
         types = self.wiring.synapse_types()
-        now = {each["name"]: (each["params"] or {}).get("tau_plus", 0) for each in types}
+        now = {each["name"]: _longest_tau(each, self.wiring.values[each["name"]]) for each in types}
         if self._settings.step > 0 and any(now[name] > tau for name, tau in self._tau_plus.items()):
             self._longest_tau_plus = math.inf
         self._tau_plus = now
@@ -166,6 +171,15 @@ class Description:
         feeds = self._memo.get((link, "feeds"), inputs, partial(LinkFeeds, link, self._nodes, self._settings))
         return self._memo.get(link, [feeds, *(each.version for each in self._senders(link))], feeds.find)
 
+    def _refuse_frozen_samples(self) -> None:
+        """NEST gives none of them, where the program would go on."""
+        if not any(np.any(each.values["frozen"]) for each in self._nodes.populations):
+            return
+        for link in self._links("multimeter", "neuron"):
+            for population, _, ids in self._by_population(link.targets):
+                if population.are_frozen(ids - population.first_id).any():
+                    raise unsupported(f"a multimeter on a frozen neuron ({link.line})")
+
     def _probes(self) -> Iterator[tuple[Probe, Table]]:
         sampled = defaultdict(list)
         for link in self._links("multimeter", "neuron"):
@@ -188,7 +202,14 @@ class Description:
                 )
 
 
+def _longest_tau(section: Table, values: TypeValues) -> float:
+    """Of the trace that pairs with the targets' spikes."""
+    key = "tau" if section["model"] == "vogels_sprekeler_synapse" else "tau_plus"
+    return float(max((section["params"] or {}).get(key, 0), values.largest(key)))
+
+
 def _population(neurons: Neurons, recorded: int) -> Table:
+    frozen = neurons.are_frozen(slice(None))
     return {
         COMMENT: ", ".join(neurons.lines),
         "name": neurons.name,
@@ -198,4 +219,5 @@ def _population(neurons: Neurons, recorded: int) -> Table:
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
         "positions": neurons.layer and neurons.layer.keys,
         "params": neurons.params() or None,
+        "silent": (True if frozen.all() else frozen) if frozen.any() else None,
     }

@@ -17,6 +17,7 @@ from .backends import BACKENDS, with_side_effects
 from .catalog import NestModel
 from .conversion import as_reported, is_sequence
 from .errors import NESTError, script_line, unsupported
+from .freezing import SILENCE
 from .layers import Layer
 from .ou_clock import OU_NOISE, next_draw
 from .parameters import Parameter
@@ -177,6 +178,8 @@ def _check_options(before: Table, changes: Table) -> None:
 
 
 def stimulus_of(model: NestModel, values: Table) -> Table:
+    if values["frozen"]:
+        values = values | SILENCE[model.original]
     return stimulus_keys(model.original, values | values["in_force"] if "in_force" in values else values)
 
 

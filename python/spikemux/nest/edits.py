@@ -41,6 +41,9 @@ def edit_between(
         if new[kind] is not old[kind]:
             orders[kind] = (_order_of_gains if kind == "projection" else _order)(old[kind], new[kind])
             edit[kind] = [section for section, at in zip(new[kind], orders[kind], strict=True) if at == NEW]
+    positions = {id(section): at for at, section in enumerate(old["synapse_values"])}
+    orders["synapse_values"] = [positions.get(id(section), NEW) for section in new["synapse_values"]]
+    edit["synapse_values"] = [each for each in new["synapse_values"] if id(each) not in positions]
     if new["stimulus"] is not old["stimulus"]:
         orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
@@ -52,6 +55,8 @@ def edit_between(
 def _patched(old: Table, new: Table, edit: Table) -> Table:
     """The old population, if the `values` that this adds to the edit make it the new one."""
     if new is old or str(new["record"]) != str(old["record"]):  # True is not 1 here.
+        return new
+    if not np.array_equal(new["silent"], old["silent"]):
         return new
     before, now, patches = old["params"] or {}, new["params"] or {}, []
     for key in before | now:

@@ -20,6 +20,7 @@ from .links import Link
 from .model_files import content
 from .neurons import Neurons
 from .nodes import Ids, Nodes
+from .receptors import is_ignored
 from .settings import Settings
 from .windows import Window, window_of
 
@@ -89,6 +90,8 @@ class LinkFeeds:
         link = self._link
         receptors = link.receptors[rows] if isinstance(link.receptors, np.ndarray) else link.receptors
         for receptor, chosen in by_receptor(receptors):
+            if is_ignored(link, receptor, self._nodes):
+                continue
             for population, part in self._nodes.group(targets := link.targets[rows[chosen]]):
                 assert isinstance(population, Neurons)
                 for own in rounds_of(targets[part]):

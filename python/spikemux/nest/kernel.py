@@ -24,6 +24,7 @@ from .learned import LearnedWeights
 from .links import Link
 from .listing import Listing
 from .live import LiveRun
+from .live_parameters import LiveParameters
 from .model_writer import ModelWriter
 from .neurons import Neurons
 from .new_state import NewState
@@ -63,6 +64,7 @@ class Kernel:
         self.simulate_s = 0.0
         is_live = self.writer is None
         self._description = Description(self.nodes, self.connector, self.settings, is_live)
+        self.live_parameters = LiveParameters(self._description, self.listing)
         self._live = LiveRun(options, self.settings, self) if is_live else None
         self.learned = (
             LearnedWeights(

@@ -15,10 +15,21 @@ from .errors import unsupported
 from .links import Link, pair_keys
 from .listing import Listing, Snapshot
 from .live import LiveRun
-from .messages import LEARNED, READ_WEIGHTS, TRACE, Request, choice, read_traces, set_weights
+from .messages import (
+    LEARNED,
+    OWN_TRACE,
+    READ_OWN_TRACES,
+    READ_WEIGHTS,
+    TRACE,
+    Request,
+    choice,
+    read_traces,
+    set_weights,
+)
 from .nodes import Ids, Nodes
 from .removals import Removals, are_left
 from .settings import Settings
+from .value_sections import turns_of
 from .wiring import Part
 
 
@@ -81,16 +92,29 @@ class LearnedWeights:
         return weights
 
     def traces(self, link: Link, rows: NDArray[Any]) -> NDArray[Any]:
-        """Those of the rows' sources. The link need not learn."""
+        """Their own, or else those of the rows' sources. The link need not learn."""
         whole = link.whole if isinstance(link, Snapshot) else whole_of(link)
         sources, types = self._listing.listed(link).sources[rows], list(self._rivals_of(whole))
         type_of = np.full(len(rows), types[0]) if len(types) == 1 else self._places_of(link)[0, rows]
         traces = np.empty(len(rows), TRACE)
+        if self._has_own_traces(whole):
+            if isinstance(link, Snapshot):
+                raise unsupported(
+                    f"reading the state of {whole.line}, whose connections differ in their parameters"
+                )
+            for own, _, found, at in self._find(link, rows, READ_OWN_TRACES):
+                traces[own] = found["trace"][at]
+            return traces
         for synapse_type in np.unique(type_of).tolist():
             distinct, at = np.unique(sources[own := type_of == synapse_type], return_inverse=True)
-            found = self._run.read(read_traces(self._nodes.model_ids(distinct), synapse_type))
-            traces[own] = np.frombuffer(found, TRACE)[at]
+            reply = self._run.read(read_traces(self._nodes.model_ids(distinct), synapse_type))
+            traces[own] = np.frombuffer(reply, TRACE)[at]
         return traces
+
+    def _has_own_traces(self, link: Link) -> bool:
+        assert self._description.wiring is not None
+        own = (each for each in self._description.wiring.values.values() if each.has_own_traces)
+        return any(part.link is link for each in own for part in each.parts)
 
     @contextmanager
     def setting(self) -> Iterator[None]:
@@ -132,8 +156,9 @@ class LearnedWeights:
                 set_weights(chosen, found if len(at) == len(found) else found[np.isin(pairs, pairs[at])])
             )
 
-    def _read(self, chosen: bytes) -> NDArray[Any]:
-        return np.frombuffer(self._run.read(Request(READ_WEIGHTS, chosen)), LEARNED)
+    def _read(self, chosen: bytes, verb: int = READ_WEIGHTS) -> NDArray[Any]:
+        kind = LEARNED if verb == READ_WEIGHTS else OWN_TRACE
+        return np.frombuffer(self._run.read(Request(verb, chosen)), kind)
 
     def _choice(self, synapse_type: int, sources: Ids, targets: Ids) -> bytes:
         return choice(
@@ -148,14 +173,14 @@ class LearnedWeights:
         return None
 
     def _find(
-        self, link: Link, rows: NDArray[Any]
+        self, link: Link, rows: NDArray[Any], verb: int = READ_WEIGHTS
     ) -> Iterator[tuple[Any, bytes, NDArray[Any], NDArray[Any]]]:
         """For each type: a mask of the rows, a choice that covers them, its synapses, the rows' places."""
         listed, (types, turns) = self._listing.listed(link), self._places_of(link)[:, rows]
         for synapse_type in self._rivals_of(whole_of(link)):
             if (own := types == synapse_type).any():
                 ends = listed.sources[rows[own]], listed.targets[rows[own]]
-                found = self._read(chosen := self._choice(synapse_type, *ends))
+                found = self._read(chosen := self._choice(synapse_type, *ends), verb)
                 pairs = pair_keys(*(self._nodes.model_ids(each) - 1 for each in ends))
                 yield (
                     own,
@@ -186,10 +211,7 @@ class LearnedWeights:
             np.where(are_left(self._removals.of(part.link), *own), pair_keys(*own), -1)
             for own, part in zip(ends, parts, strict=True)
         ]
-        order = np.argsort(pairs := np.concatenate(each), kind="stable")
-        ascending, turns = pairs[order], np.empty(len(order), np.int32)
-        turns[order] = np.arange(len(order)) - ascending.searchsorted(ascending)
-        return np.split(turns, np.cumsum(list(map(len, each)))[:-1])
+        return np.split(turns_of(np.concatenate(each)), np.cumsum(list(map(len, each)))[:-1])
 
     def _rivals_of(self, link: Link) -> dict[int, list[Part]]:
         """For each of its types: its parts and those that may join the same pairs, in the program's order."""

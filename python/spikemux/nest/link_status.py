@@ -53,6 +53,10 @@ def _is_live(kernel: Kernel, link: Link) -> bool:
     return link.learns and _is_in_run(kernel, link)
 
 
+def _is_in_types(kernel: Kernel, link: Link, key: str) -> bool:
+    return kernel.is_built(link) and kernel.live_parameters.can_set(link, key)
+
+
 def excerpt(kernel: Kernel, link: Link, sources: Ids, targets: Ids) -> Link | None:
     """Some of a rule's connections, if they can be had without listing all. They come by source."""
     if kernel.learned and _has_learned(kernel, link) and kernel.settings.values["use_compressed_spikes"]:
@@ -87,6 +91,8 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
         if learned and (_has_learned(kernel, link) or learned.were_set(link)):
             return learned.get(link, rows)
         return np.asarray(static_weights.weights_of(kernel, link)[rows])
+    if _is_in_types(kernel, link, key):
+        return kernel.live_parameters.get(link, rows, key)
     values = listed.column(key)[rows]
     if kernel.learned and (reading := _readings(kernel, link).get(key)):
         traces = kernel.learned.traces(link, rows)
@@ -102,8 +108,10 @@ def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
     links = list(map(whole_of, links))
     before, former_delays = [replace(link) for link in links], kernel.delays.former
     try:
-        with kernel.learned.setting() if kernel.learned else nullcontext():
+        parameters = kernel.live_parameters
+        with parameters.all_or_nothing(), kernel.learned.setting() if kernel.learned else nullcontext():
             yield
+            parameters.finish()
     except BaseException:
         with uninterrupted():
             kernel.delays.former = former_delays
@@ -140,6 +148,9 @@ def check_demands(link: Link, rows: Rows, keys: list[str]) -> None:
 
 def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
     """For all connections between these sources and targets. False if they must be listed for that."""
+    if _is_in_types(kernel, link, key) and not isinstance(value, Parameter):
+        kernel.live_parameters.set_between(link, ends, key, link.synapse.checked({key: value})[key])
+        return True
     is_static = kernel.is_built(link) and not link.learns
     if not is_static or not static_weights.takes_overrides(kernel, link):
         return False
@@ -153,6 +164,14 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     """`value` is a number, a Parameter, or an array beside `rows`."""
     value = link.synapse.checked({key: value})[key]
     if key not in link.values:  # It is fixed, and was given its default.
+        return
+    if _is_in_types(kernel, link, key):
+        if rows is None and isinstance(value, float) and link is whole_of(link):
+            kernel.live_parameters.set_between(link, None, key, value)
+            return
+        rows = np.arange(len(kernel.listing.listed(link).sources)) if rows is None else rows
+        drawn = value.draw(kernel.settings.rng, len(rows)) if isinstance(value, Parameter) else value
+        kernel.live_parameters.set(link, rows, key, drawn)
         return
     if kernel.is_built(link):
         if link.learns and kernel.is_dormant(link):

@@ -17,6 +17,7 @@ from .links import Link
 from .nodes import Ids, Nodes
 from .parameters import Parameter
 from .patience import patient
+from .receptors import is_ignored
 from .removals import Removals, are_left
 from .settings import Settings
 from .wiring import projection_of
@@ -157,7 +158,12 @@ class Listing:
             model.add_population(each.name, each.size, each.model.in_file, positions=positions)
         model.document["projection"] = [
             # These populations have the default ports.
-            projection_of(link, piece, self._nodes) | {"receptor_type": min(link.receptors, 1)}
+            projection_of(link, piece, self._nodes)
+            | {
+                "receptor_type": 0
+                if is_ignored(link, link.receptors, self._nodes)
+                else min(link.receptors, 1)
+            }
             for link in links
             for piece in range(len(link.pieces))
         ]

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS, READ_TRACES = range(1, 7)
+ADVANCE, EDIT, SET_WEIGHTS, READ_STATE, READ_WEIGHTS, READ_TRACES, READ_OWN_TRACES = range(1, 8)
 DONE, EVENTS, REFUSED = range(3)
 
 # In these, neurons count from 0.
@@ -20,6 +20,7 @@ TRACE = np.dtype([(name, "<f8") for name in ("last_step", "first", "second", "th
 LEARNED = np.dtype(
     [("source", "<u4"), ("target", "<u4"), ("port", "<u4"), ("delay", "<u4"), ("weight", "<f8")]
 )
+OWN_TRACE = np.dtype([*LEARNED.descr[:-1], ("trace", TRACE)])
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from ..toml_text import COMMENT
 from .nodes import Nodes
 from .written_ids import edges_with_nest_ids
 
-SYNAPSES = ("synapse_type", "projection")
+SYNAPSES = ("synapse_type", "synapse_values", "projection")
 NETWORK = ("population", *SYNAPSES)
 MOST_EDGE_FILES = 32  # Each run copies and syncs every one, so more lists share a file.
 

@@ -14,6 +14,7 @@ from ..nest_rules.sections import list_params, merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
+from .freezing import FrozenState
 from .laws import Law, expression_law
 from .layers import Layer
 from .listed_draws import FIRST_STREAM
@@ -57,8 +58,12 @@ class Neurons:
         self.values = dict(model.defaults)
         self.ports = Ports(model, size) if list_keys(model) else None
         self.state = state_of(model.in_file)
+        self.frozen_state = FrozenState(size)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
+
+    def are_frozen(self, offsets: Any) -> NDArray[np.bool_]:
+        return np.asarray(np.broadcast_to(self.values["frozen"], self.size)[offsets], bool)
 
     def changed(
         self, offsets: NDArray[Any], values: Table, lists: Lists, state: list[str], settings: Settings

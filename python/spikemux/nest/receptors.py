@@ -12,8 +12,7 @@ from .links import Link
 from .neurons import Neurons
 from .nodes import Creation, Nodes
 
-# NEST gives these a meaning for the receptor_type 1, with spikes or with currents.
-SECOND_INPUTS = {("parrot_neuron", True), ("iaf_psc_exp", False)}
+PARROT = "parrot_neuron"  # It ignores the spikes that come with the receptor_type 1.
 
 
 def whole_as_integers(receptors: Any) -> Any:
@@ -44,10 +43,18 @@ def check_receptors(link: Link, nodes: Nodes) -> None:
                 raise NESTError(
                     f"this {name} takes spikes with a receptor_type from 1 to {count}, not {wrong}"
                 )
-        elif receptors.max() == 1 and (target.model.original, are_spikes) in SECOND_INPUTS:
+        elif receptors.max() == 1 and (target.model.original, are_spikes) == (PARROT, True):
+            if any(each.model.original != PARROT for each, _ in nodes.group(link.targets)):
+                raise unsupported(f"the receptor_type 1 of {name} and of another model in one Connect")
+        elif receptors.max() == 1 and (target.model.original, are_spikes) == ("iaf_psc_exp", False):
             raise unsupported(f"the receptor_type 1 of {name}")
         elif receptors.any():
             raise NESTError(f"this connection onto {name} takes only the receptor_type 0")
+
+
+def is_ignored(link: Link, receptor: int | None, nodes: Nodes) -> bool:
+    """Whether the link's connections with this receptor_type lead to the port that a parrot ignores."""
+    return receptor == 1 and nodes.creation_of(int(link.targets[0])).model.original == PARROT
 
 
 def note_connected(link: Link, nodes: Nodes) -> None:

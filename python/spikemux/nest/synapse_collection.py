@@ -328,7 +328,7 @@ class SynapseCollection:
                     link_status.check_demands(link, rows, keys)
 
     def _parts_with_values(self) -> list[tuple[Link, Rows]]:
-        """Not those that the program has. Only their weights can change, and are checked as they are sent."""
+        """Not those that the program has. What changes of them is checked as it is set."""
 
         def has_values(link: Link) -> bool:
             return not self._kernel.is_built(link)

@@ -1,16 +1,15 @@
 """Turns the links between neurons into synapse types and projections."""
 
 from collections import defaultdict
-from collections.abc import Iterator
 from copy import copy
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from ..model import EdgeArrays, Table
 from ..nest_rules.sections import synapse_type_names
-from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor, parameter_sets
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor
 from ..toml_text import COMMENT
 from .bundles import Bundle, bundles_of
 from .catalog import NestModel
@@ -19,11 +18,21 @@ from .errors import NESTError, unsupported
 from .links import Link
 from .nodes import Nodes
 from .pairs import rule_keys
+from .parameter_sets import ParameterSets, Params
 from .pieces import scattered
+from .receptors import is_ignored
 from .removals import Removals
 from .settings import Settings
+from .type_values import TypeValues
 
-Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
+
+class Kind(NamedTuple):
+    """What the connections of one synapse type share."""
+
+    synapse: NestModel
+    params: Params  # Those that NEST keeps for each connection.
+    is_crowd: bool  # Then those are only the first one's.
+    is_silent: bool  # Parrots ignore them.
 
 
 @dataclass(frozen=True)
@@ -41,7 +50,8 @@ class Wiring:
     def __init__(self, nodes: Nodes, removals: Removals, settings: Settings) -> None:
         self._nodes, self._removals, self._settings = nodes, removals, settings
         self.links: list[Link] = []
-        self._params: dict[str, tuple[tuple[str, float], ...]] = {}
+        self._kinds: dict[str, Kind] = {}
+        self.values: dict[str, TypeValues] = {}
         # By the name of their synapse type, and in the order of their projections, as the program lists them.
         self.parts: dict[str, list[Part]] = {}
         self._projections: list[tuple[Link | Bundle, Any, Table]] = []
@@ -56,27 +66,40 @@ class Wiring:
         """It changes no container in place."""
         nodes = self._nodes
         kinds: dict[Kind, list[Part]] = defaultdict(list)
+        sets = ParameterSets(links)
         for link in links:
             check_first_weights(link)
-            for params, rows in _own_parameter_sets(link):
-                kinds[link.synapse, params] += _parts(link, rows)
+            for params, rows in sets.of(link):
+                for part in _parts(link, rows):
+                    if not is_ignored(link, part.receptor, nodes):
+                        kinds[Kind(link.synapse, params, sets.is_in_crowd(link), False)].append(part)
+                    elif link.rules.model != "static_synapse":  # A static one has no effect at all.
+                        silent = Kind(link.synapse, params, sets.is_in_crowd(link), True)
+                        kinds[silent].append(replace(part, receptor=None))
                 if len(kinds) > MOST_PARAMETER_SETS:
                     raise unsupported(
                         f"more than {MOST_PARAMETER_SETS} sets of synapse parameters ({link.line})"
                     )
-        names = self._names_for([synapse for synapse, _ in kinds])
-        self._params = self._params | dict(zip(names, (params for _, params in kinds), strict=True))
+        names = self._names_for([kind.synapse for kind in kinds])
+        self._kinds = self._kinds | dict(zip(names, kinds, strict=True))
         added = {
             name: sorted(parts, key=lambda part: part.link.rule is None)
             for name, parts in zip(names, kinds.values(), strict=True)
         }
         self.parts = self.parts | {name: self.parts.get(name, []) + parts for name, parts in added.items()}
+        self.values = self.values | {
+            name: TypeValues(name, parts, self._kinds[name].params, self._kinds[name].is_crowd)
+            for name, parts in added.items()
+        }
         self.links = self.links + links
 
-        type_of = {part.link: name for name, parts in added.items() for part in parts}
+        routings = {
+            part.link: _routing(name, part.receptor) for name, parts in added.items() for part in parts
+        }
         self._projections = self._projections + [
-            (link, slice(None), projection_of(link, piece, nodes) | _routing(type_of[link], link.receptors))
+            (link, slice(None), projection_of(link, piece, nodes) | routings[link])
             for link in links
+            if link in routings
             for piece in range(len(link.pieces))
         ]
         bundles = []
@@ -108,16 +131,21 @@ class Wiring:
         for name, parts in self.parts.items():
             link = parts[0].link
             common = {key: link.value(key) for key in link.rules.common if key in link.rules.parameters}
-            params = dict(self._params[name]) | common
+            own = self.values[name].keys()
             if name != "static_synapse":
                 keys = {
                     COMMENT: link.line,
                     "name": name,
                     "model": link.rules.in_file,
-                    "params": params or None,
+                    "params": own["params"] | common or None,
+                    "individual": own["individual"],
+                    "silent": self._kinds[name].is_silent or None,
                 }
                 types.append(keys | self._normalization_keys(link) | _transmitter_keys(link))
         return types
+
+    def synapse_values(self) -> list[Table]:
+        return [table for each in self.values.values() for table in each.tables()]
 
     def _normalization_keys(self, link: Link) -> Table:
         synapse = link.synapse
@@ -175,14 +203,6 @@ def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:
     population = nodes.population_of(span[0])
     is_whole = span == (population.first_id, population.first_id + population.size - 1)
     return population.name if is_whole else {"first": span[0], "last": span[1]}
-
-
-def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], ...], Any]]:
-    keys = [key for key in link.rules.parameters if key not in link.rules.common]
-    if any(isinstance(link.values[key], np.ndarray) for key in keys):
-        sets = parameter_sets({key: link.column(key) for key in keys})
-        return ((params, np.arange(len(link.sources))[chosen]) for params, chosen in sets)
-    return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
 
 
 def _transmitter_keys(link: Link) -> Table:

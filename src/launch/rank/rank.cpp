@@ -113,6 +113,7 @@ class RankRun {
                        /*needs_final_state=*/false,
                        job_.witness,
                        job_.manifest.run};
+    if (!sim::can_replay(job_.model)) options.checkpoints.replayable = CheckpointPolicy::Replayable::copied;
     options.left_out = job_.evicted;
     options.racks = job_.settings.racks;
     options.witness.accepts_missing_disks = consent.missing_disks;

@@ -248,6 +248,8 @@ void SteeredEngine::carry_out(const Order& order) {
     case Verb::read_traces:
       return answer(
           [&] { return outbound_.gather_traces(model(), placement().value(), engine(), order.body); });
+    case Verb::read_own_traces:
+      return answer([&] { return outbound_.gather_own_traces(model(), engine(), order.body); });
     case Verb::read_weights:
       return answer([&] { return outbound_.gather_weights(model(), engine(), order.body); });
   }

@@ -79,8 +79,8 @@ struct State {
 double state_bytes(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
                    const State& state, bool is_branch, double kept) {
   const bool is_automatic = settings.weights == Replayable::automatic;
-  const bool are_all_whole = state.weights == 0 || settings.weights == Replayable::copied ||
-                             settings.checkpoints_per_cycle == 1 ||
+  const bool are_all_whole = state.weights == 0 || !sim::can_replay(model) ||
+                             settings.weights == Replayable::copied || settings.checkpoints_per_cycle == 1 ||
                              settings.checkpoint_when == CheckpointPolicy::When::never ||
                              (is_automatic && plan.weight_bytes < least_sliced_bytes / margin);
   const double kept_whole = kept * state.whole_files * state.whole();

@@ -81,7 +81,9 @@ HourlyStorage hourly_storage(const sim::Model& model, const Settings& settings, 
   if (policy.when == When::automatic) saves = hour_s / to_seconds(shortest_period(policy));
   if (policy.when == When::periodic)
     saves = model_ms / (std::max(policy.period, model.interval_steps) * model.step_ms);
-  const Stored own = stored_states(settings, policy, plan, use.disks, saves, model_ms);
+  Settings saving = settings;
+  if (!sim::can_replay(model)) saving.weights = Replayable::copied;
+  const Stored own = stored_states(saving, policy, plan, use.disks, saves, model_ms);
 
   const double duration_ms = model.last_step * model.step_ms;
   const double record =

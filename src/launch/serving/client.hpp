@@ -13,7 +13,16 @@
 namespace spikemux::launch {
 
 /// The first three are those of sim::EntryKind. python/spikemux/nest/messages.py has the bodies.
-enum class Verb : std::uint32_t { idle, advance, edit, set_weights, read_state, read_weights, read_traces };
+enum class Verb : std::uint32_t {
+  idle,
+  advance,
+  edit,
+  set_weights,
+  read_state,
+  read_weights,
+  read_traces,
+  read_own_traces
+};
 enum class Reply : std::uint64_t { done, events, refused };
 
 struct Order {

@@ -6,6 +6,23 @@
 #include "simulator/neurons/parrot_neuron.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+std::array<double, 4> as_doubles(const sim::SourceTrace& trace) {
+  return {static_cast<double>(trace.last_step), trace.first, trace.second, trace.third};
+}
+
+struct SynapseTrace {
+  auto key() const { return std::tuple(source, target, port); }
+
+  SourceId source = 0;
+  SourceId target = 0;
+  std::uint32_t port = 0;
+  Step delay = 0;
+  std::array<double, 4> trace = {};
+};
+
+}  // namespace
 
 Bytes broadcast(Communicator& communicator, Bytes own) {
   return communicator.all_reduce(Channel::main, std::move(own),
@@ -129,29 +146,43 @@ Bytes Outbound::gather_traces(const sim::Model& model, const Placement& placemen
   ByteReader in(question);
   const sim::NeuronSet sources = sim::read_neurons(model, in);
   const auto type = static_cast<SynapseType>(in.get<std::uint32_t>());
-  return gather_by_neuron(sources, placement, [&](SourceId source) {
-    const sim::SourceTrace trace = engine.trace_of(source, type);
-    return std::array<double, 4>{static_cast<double>(trace.last_step), trace.first, trace.second,
-                                 trace.third};
-  });
+  return gather_by_neuron(sources, placement,
+                          [&](SourceId source) { return as_doubles(engine.trace_of(source, type)); });
+}
+
+template <Plain T, class Visit>
+Bytes Outbound::gather_by_synapse(Visit visit) {
+  struct alignas(64) Found {
+    std::vector<T> synapses;
+  };
+  std::vector<Found> found(workers_);
+  visit([&](Worker worker, const T& synapse) { found[worker].synapses.push_back(synapse); });
+  std::vector<T> all;
+  for (Found& each : found) std::ranges::copy(std::exchange(each.synapses, {}), std::back_inserter(all));
+  all = gather(std::move(all));
+  std::ranges::stable_sort(all, {}, &T::key);
+  const ByteView bytes = std::as_bytes(std::span(all));
+  return {bytes.begin(), bytes.end()};
 }
 
 Bytes Outbound::gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question) {
   ByteReader in(question);
-  struct alignas(64) Found {
-    std::vector<sim::LearnedWeight> weights;
-  };
-  std::vector<Found> found(workers_);
-  engine.visit_learned(
-      sim::read_choice(model, in), [&](Worker worker, const sim::LearningSynapse& each, double& weight) {
-        found[worker].weights.push_back({each.source, each.target, each.port, each.delay, weight});
-      });
-  std::vector<sim::LearnedWeight> all;
-  for (Found& each : found) std::ranges::copy(std::exchange(each.weights, {}), std::back_inserter(all));
-  all = gather(std::move(all));
-  std::ranges::stable_sort(all, {}, &sim::LearnedWeight::key);
-  const ByteView bytes = std::as_bytes(std::span(all));
-  return {bytes.begin(), bytes.end()};
+  return gather_by_synapse<sim::LearnedWeight>([&](auto take) {
+    engine.visit_learned(sim::read_choice(model, in),
+                         [&](Worker worker, const sim::LearningSynapse& each, double& weight) {
+                           take(worker, {each.source, each.target, each.port, each.delay, weight});
+                         });
+  });
+}
+
+Bytes Outbound::gather_own_traces(const sim::Model& model, sim::Engine& engine, ByteView question) {
+  ByteReader in(question);
+  return gather_by_synapse<SynapseTrace>([&](auto take) {
+    engine.visit_traces(sim::read_choice(model, in, sim::has_trace),
+                        [&](Worker worker, const sim::LearningSynapse& each, const sim::SourceTrace& trace) {
+                          take(worker, {each.source, each.target, each.port, each.delay, as_doubles(trace)});
+                        });
+  });
 }
 
 }  // namespace spikemux::launch

@@ -31,6 +31,8 @@ class Outbound {
   Bytes gather_traces(const sim::Model& model, const Placement& placement, sim::Engine& engine,
                       ByteView question);
   Bytes gather_weights(const sim::Model& model, sim::Engine& engine, ByteView question);
+  /// As gather_weights(), with each synapse's trace in place of its weight.
+  Bytes gather_own_traces(const sim::Model& model, sim::Engine& engine, ByteView question);
 
  private:
   template <Plain T>
@@ -38,6 +40,9 @@ class Outbound {
   /// What `read` gives for each neuron on its own rank, in their order.
   template <class Read>
   Bytes gather_by_neuron(const sim::NeuronSet& neurons, const Placement& placement, Read read);
+  /// What `visit` gives to its argument on any worker, sorted by key().
+  template <Plain T, class Visit>
+  Bytes gather_by_synapse(Visit visit);
 
   Communicator& communicator_;
   Worker workers_;

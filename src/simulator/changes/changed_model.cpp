@@ -73,7 +73,7 @@ std::deque<toml::table> apply_short_forms(const Table& edit, const std::vector<t
 void apply(toml::table& edit, toml::table& document) {
   const Table table(edit, edit_name);
   std::deque<toml::table> variants = apply_short_forms(table, sections_of(document, "stimulus"));
-  for (const char* kind : {"synapse_type", "population", "stimulus", "recorder"}) {
+  for (const char* kind : {"synapse_type", "synapse_values", "population", "stimulus", "recorder"}) {
     auto old = sections_of(document, kind);
     if (kind == std::string_view("stimulus")) {
       for (toml::table& variant : variants) old.push_back(&variant);
@@ -123,6 +123,18 @@ void apply_gains(toml::table& edit, std::span<const SynapseTypeSpec> types, toml
   }
 }
 
+/// Calls note(type, magnitude) for the Wmax of single synapses.
+template <class Note>
+void note_own_bounds(toml::table& document, std::span<const SynapseTypeSpec> types, Note note) {
+  for (const Table& section : Table(document, edit_name).tables("synapse_values")) {
+    const auto bound = section.get("params").table().find("Wmax");
+    if (!bound) continue;
+    const auto type = std::ranges::find(types, section.get("synapse_type").text(), &SynapseTypeSpec::name);
+    for (const Field& each : bound->node().is_array() ? bound->elements() : std::vector{*bound})
+      note(type - types.begin(), std::abs(each.number()));
+  }
+}
+
 }  // namespace
 
 ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
@@ -135,6 +147,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
   };
   const double step_ms = document["simulation"]["step_ms"].value_or(Model().step_ms);
   std::vector<SynapseTypeSpec> types = synapse_types_in(document, step_ms);
+  note_own_bounds(document, types, note_range);
   LogReader log(best_log_in(copy));
   for (auto entry = log.next(); entry && log.place().goal.passed < step; entry = log.next()) {
     if (entry->kind == EntryKind::weights) {
@@ -152,6 +165,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     if (records_more(edit, document))
       changed.past.push_back(recording_of(parse_populations(text_of(document), file), log.place().last_step));
     const bool changes_types = edit.contains("synapse_type");
+    note_own_bounds(edit, types, note_range);
     apply(edit, document);
     apply_gains(edit, types, document, changed);
     if (!changes_types) continue;

@@ -7,10 +7,12 @@
 #include "simulator/dynamics/input/grid_change.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/synapse_values.hpp"
 #include "simulator/model/values/values.hpp"
 #include "simulator/numerics/distribution.hpp"
 
@@ -50,6 +52,7 @@ bool take_values(Population given, Population& population) {
            value_digest(given.parameters.at(each.key)) != value_digest(population.parameters.at(each.key));
   });
   population.recorded = given.recorded;
+  population.silent = std::move(given.silent);
   population.parameters = std::move(given.parameters);
   population.port_parameters = std::move(given.port_parameters);
   population.origin = std::move(given.origin);
@@ -117,6 +120,7 @@ struct Edit::Sections {
       : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
         rewired(read_rewiring(root, unedited)),
         model(rewired ? *rewired : unedited),
+        old_types(unedited.synapse_types.size()),
         table(root, edit_name, model.quirks),
         variants(read_variants(table, model)),
         stimuli(table, "stimulus", model.stimuli.size() + variants.size()),
@@ -126,6 +130,7 @@ struct Edit::Sections {
   toml::table root;
   std::optional<Model> rewired;
   const Model& model;  ///< To which the other sections refer.
+  std::size_t old_types;
   Table table;
   std::vector<std::pair<std::size_t, Step>> endings;
   std::vector<Stimulus> variants;
@@ -139,8 +144,8 @@ Edit::Edit(const Model& unedited, ByteView text)
     : sections_(std::make_unique<Sections>(unedited, text)), rewires_(sections_->rewired.has_value()) {
   const Model& model = sections_->model;
   const Table& table = sections_->table;
-  table.allow_only({"order", "restart", "synapse_type", "population", "projection", "stimulus", "recorder",
-                    "values", "state", "ending", "variants"});
+  table.allow_only({"order", "restart", "synapse_type", "synapse_values", "population", "projection",
+                    "stimulus", "recorder", "values", "state", "ending", "variants"});
   for_each_ending(table, model.stimuli.size(), [&](std::size_t at, const Table& ending) {
     const Step stop = read_window(ending, model.step_ms).second;
     if (stop < model.stimuli[at].settings.start) ending.get("stop").must_be("at least start");
@@ -150,8 +155,8 @@ Edit::Edit(const Model& unedited, ByteView text)
   read_recorders(table, sections_->devices);
   renewal_.stimuli = sections_->stimuli.changes() || !sections_->endings.empty();
   renewal_.recorders = sections_->recorders.changes();
-  if (rewires_ || table.find("synapse_type") || table.find("population") || table.find("projection") ||
-      table.find("values"))
+  if (rewires_ || table.find("synapse_type") || table.get("order").table().find("synapse_values") ||
+      table.find("population") || table.find("projection") || table.find("values"))
     read_network(model);
   read_restarts(model);
   const std::optional<Model>& edited = sections_->network;
@@ -172,8 +177,10 @@ void Edit::read_network(const Model& model) {
     SynapseTypeSpec& own = network.synapse_types[at + 1];
     if (++type; type->name != own.name || !are_one_model(type->model, own.model))
       table.refuse("a synapse type keeps its name and model");
-    if (as_defined(own.model) != nullptr && as_defined(own.model)->values != as_defined(type->model)->values)
-      table.refuse("a rule in NESTML cannot be edited");
+    for_each_parameter(type->model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
+      if (role_of(own.model, name) == SynapseRole::fixed && synapse_parameter(own.model, name) != value)
+        table.refuse(std::string(name) + " shapes a trace of this rule in NESTML, and so cannot change");
+    });
     if (!own.schedule.empty() || !type->schedule.empty())
       table.refuse("a type with a schedule cannot be edited");
     if (!renewal_.synapse_types) keep_learned_ranges(network);
@@ -181,6 +188,7 @@ void Edit::read_network(const Model& model) {
     own = *type;
     renewal_.synapse_types = true;
   }
+  read_individual_values(model, network);
   changes_grid_ = renewal_.synapse_types && (types_change_the_grid(model, network) ||
                                              InputGrid(model).limit() != InputGrid(network).limit());
 
@@ -201,6 +209,25 @@ void Edit::read_network(const Model& model) {
   // Later messages must name a place that the user still has.
   for (std::size_t at = 0; at < model.populations.size(); ++at)
     network.populations[at].origin = model.populations[at].origin;
+}
+
+void Edit::read_individual_values(const Model& model, Model& network) {
+  const SectionOrder order(sections_->table, "synapse_values", model.synapse_values.size());
+  if (order.changes() && !std::exchange(renewal_.synapse_types, true)) keep_learned_ranges(network);
+  if (!renewal_.synapse_types) return;
+  ModelDraft& draft = sections_->devices;
+  draft.model.synapse_types = network.synapse_types;
+  read_synapse_values(sections_->table, draft);
+  network.synapse_values = order.merge(model.synapse_values, draft.model.synapse_values);
+  note_synapse_values(network);
+  for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
+    const std::string& name = model.synapse_types[type].name;
+    const std::string obstacle = obstacle_to_individual(model, network, type);
+    const bool begins_now = type >= sections_->old_types && !learns(model.synapse_types[type]);
+    if (!obstacle.empty() && !begins_now) sections_->table.refuse(name + " " + obstacle);
+    if (as_defined(model.synapse_types[type].model) != nullptr && reverses_weights(model, network, type))
+      sections_->table.refuse(name + " must keep the sign of its weights");
+  }
 }
 
 void Edit::read_values(const Table& table, Model& network) {
@@ -259,6 +286,7 @@ void Edit::apply(Model& model) {
   Model& network = *sections_->network;
   if (renewal_.synapse_types) keep_learned_ranges(model);
   std::ranges::move(network.synapse_types, model.synapse_types.begin());
+  model.synapse_values = std::move(network.synapse_values);
   std::ranges::move(network.populations, model.populations.begin());
   if (needs_build()) model.projections = std::move(network.projections);
 }

@@ -33,6 +33,7 @@ class Edit {
   struct Sections;
 
   void read_network(const Model& model);
+  void read_individual_values(const Model& model, Model& network);
   void read_values(const Table& table, Model& network);
   void read_state(const Table& table, const Model& edited);
   void read_restarts(const Model& model);

@@ -29,10 +29,10 @@ NeuronSet read_neurons(const Model& model, ByteReader& in) {
   return set;
 }
 
-SynapseChoice read_choice(const Model& model, ByteReader& in) {
+SynapseChoice read_choice(const Model& model, ByteReader& in, bool (*is_allowed)(const SynapseTypeSpec&)) {
   const auto type = in.get<std::uint32_t>();
-  if (type >= model.synapse_types.size() || !learns(model.synapse_types[type]))
-    throw InputError("only the weights of a learning synapse type can be read or set one by one");
+  if (type >= model.synapse_types.size() || !is_allowed(model.synapse_types[type]))
+    throw InputError("the synapses of this type have no such value to be read or set one by one");
   return {static_cast<SynapseType>(type), read_neurons(model, in), read_neurons(model, in)};
 }
 

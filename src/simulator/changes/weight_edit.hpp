@@ -23,8 +23,9 @@ static_assert(sizeof(LearnedWeight) == 24);
 
 /// A range and a list. Throws InputError unless they are of the model's neurons.
 NeuronSet read_neurons(const Model& model, ByteReader& in);
-/// Throws InputError unless it is of the model's neurons, and of a type that learns.
-SynapseChoice read_choice(const Model& model, ByteReader& in);
+/// Throws InputError unless it is of the model's neurons, and of an allowed type.
+SynapseChoice read_choice(const Model& model, ByteReader& in,
+                          bool (*is_allowed)(const SynapseTypeSpec&) = learns);
 
 /// Of the weights that the body of a WeightEdit sets.
 struct LargestSetWeight {

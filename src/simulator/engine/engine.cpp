@@ -62,7 +62,8 @@ class Engine::Impl final : public Replayer {
         input_(network_.geometry(), network_.grid(), workers, network_.synapses_by_port()),
         neurons_(network_, workers, input_),
         normalizing_(network_, workers),
-        items_(network_, workers, neurons_, input_, normalizing_.factors()),
+        individual_(network_, workers),
+        items_(network_, workers, neurons_, input_, normalizing_.factors(), individual_),
         weight_samplers_(network_, workers, neurons_.samples()),
         late_rows_(workers.size(), network_.geometry().shares_work && network_.row_types().has_late_rows(),
                    options.delivery.late_rows),
@@ -237,6 +238,7 @@ class Engine::Impl final : public Replayer {
     records_all_ = records_all();
     records_weights_ = has_weight_recorder(model_.recorders);
     neurons_.renew(workers_, renewal);
+    if (renewal.synapse_types) individual_.follow_model();
     if (!renewal.synapse_types && !renewal.tau_minus && !renewal.recorders) return;
     for (const auto& deliverer : deliverers_) earlier_digest_ += deliverer->digest();
     make_deliverers();
@@ -259,6 +261,11 @@ class Engine::Impl final : public Replayer {
     deliver_all();
     changed_ = true;
     visit_chosen(network_, workers_, *neurons_.history(), choice, visit);
+  }
+
+  void visit_traces(const SynapseChoice& choice, const TraceVisitor& visit) {
+    deliver_all();
+    visit_chosen_traces(network_, workers_, choice, visit);
   }
 
   bool take_portion(std::vector<Sample>& into) {
@@ -558,6 +565,7 @@ class Engine::Impl final : public Replayer {
   std::optional<PortInputs> expected_input_;  // from the first BriefInput on
   Neurons neurons_;
   Normalizing normalizing_;
+  IndividualSynapses individual_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;
   WeightReplay weight_replay_;
@@ -646,6 +654,9 @@ double Engine::read(SourceId neuron, const Recordable& what) { return impl_->rea
 SourceTrace Engine::trace_of(SourceId neuron, SynapseType type) { return impl_->trace_of(neuron, type); }
 void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {
   impl_->visit_learned(choice, visit);
+}
+void Engine::visit_traces(const SynapseChoice& choice, const TraceVisitor& visit) {
+  impl_->visit_traces(choice, visit);
 }
 
 }  // namespace spikemux::sim

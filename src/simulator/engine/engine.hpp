@@ -86,6 +86,7 @@ struct LearningSynapse {
   Step delay = 0;
 };
 using LearnedVisitor = std::function<void(Worker, const LearningSynapse&, double& weight)>;
+using TraceVisitor = std::function<void(Worker, const LearningSynapse&, const SourceTrace&)>;
 
 struct Vitals;
 
@@ -137,6 +138,8 @@ class Engine final : public PortionedSimulation {
   /// Visits this process's chosen synapses, whose type must learn, on any workers. Those of one source,
   /// target and port come to one worker, in the order of the wiring.
   void visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit);
+  /// The same for any plastic type, with each synapse's own trace, or else its source's.
+  void visit_traces(const SynapseChoice& choice, const TraceVisitor& visit);
 
  private:
   class Impl;

@@ -56,6 +56,8 @@ struct Population {
   const NeuronModel* model = nullptr;
   std::shared_ptr<const NeuronModel> defined_model;  ///< Owns `model`, if that is not built in.
   std::uint32_t recorded = 0;                        ///< The first so many neurons.
+  /// For each neuron, whether its spikes are dropped as soon as they are fired. Empty if none's are.
+  std::vector<bool> silent;
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
   Port ports = 1;
@@ -233,6 +235,7 @@ struct VainKey {
 
 struct OriginModel;
 struct LastPatches;
+struct SynapseValues;
 
 struct Model {
   std::filesystem::path file;  ///< That it was read from.
@@ -247,6 +250,7 @@ struct Model {
   Step held_steps = 0;          ///< For so many, a run may hold spikes back: see Engine::hold().
   double longest_tau_plus = 0;  ///< Of any branch to come: see kept_horizon().
   std::vector<SynapseTypeSpec> synapse_types;  ///< Type 0 is the built-in static_synapse.
+  std::vector<std::shared_ptr<const SynapseValues>> synapse_values;  ///< A later one wins.
   std::vector<Population> populations;
   std::vector<Projection> projections;
   Step dormant_until = max_step;  ///< The last step whose spikes do not pass the dormant projections, if any.
@@ -281,7 +285,13 @@ inline Port ports_of(const Model& model) {
 
 /// The steps after a source's last spike for which its targets keep their own.
 inline Step kept_horizon(const Model& model, const SynapseTypeSpec& type) {
-  return stdp_horizon(std::max(tau_plus_of(type), model.longest_tau_plus), model.step_ms);
+  return stdp_horizon(std::max(tau_plus_of(widest(type)), model.longest_tau_plus), model.step_ms);
+}
+
+/// A replay of learned weights knows only one set of parameters for each type.
+inline bool can_replay(const Model& model) {
+  return std::ranges::all_of(model.synapse_types,
+                             [](const SynapseTypeSpec& type) { return type.individual.empty(); });
 }
 
 /// The position of the last of some consecutive populations that begins at or before `neuron`.
@@ -306,6 +316,15 @@ inline std::optional<SourceId> neuron_with_id(const Model& model, std::uint64_t 
   const auto found = std::ranges::lower_bound(model.populations, id, {}, &Population::last_id);
   if (found == model.populations.end() || id < found->first_id()) return {};
   return static_cast<SourceId>(id - 1 - found->skipped_ids);
+}
+
+inline bool has_silent_neurons(const Model& model) {
+  return std::ranges::any_of(model.populations, [](const Population& each) { return !each.silent.empty(); });
+}
+
+inline bool is_silent(const Model& model, SourceId neuron) {
+  const Population& population = population_of(model, neuron);
+  return !population.silent.empty() && population.silent[neuron - population.neurons.first];
 }
 
 inline bool is_recorded(const Model& model, SourceId neuron) {

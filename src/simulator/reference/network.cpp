@@ -16,6 +16,7 @@ Network::Network(const Model& model, const InputGrid& grid, const Wiring& wiring
   for (const SourceId neuron : subset_.neurons())
     is_parrot_.push_back(population_of(model, neuron).model->counts_spikes);
   if (std::ranges::any_of(model.synapse_types, learns)) stdp_.emplace(model, subset_);
+  find_own_models();
 }
 
 std::span<const Spike> Network::advance(Step step) {
@@ -26,6 +27,8 @@ std::span<const Spike> Network::advance(Step step) {
   earlier_.add_to(step, inputs, rests_);
   const Spike overflow = neurons_->advance(step, inputs, has_earlier ? infinity : grid_.limit(), fired_);
   if (overflow.step != 0) throw InputError(overflow_message(model_, {step, subset_[overflow.source]}));
+  if (has_silent_neurons(model_))
+    std::erase_if(fired_, [&](Spike spike) { return is_silent(model_, subset_[spike.source]); });
   for (Spike& spike : fired_) {
     if (stdp_) stdp_->note(spike);
     spike.source = subset_[spike.source];
@@ -139,9 +142,10 @@ void Network::deliver(Spike spike, std::vector<WeightEvent>* recorded) {
       recorded->push_back({spike.step, recorder.id, target, spike.source,
                            learns(model_.synapse_types[synapse.type]) ? state[-1].weight : rounded});
     }
-    if (is_parrot_[synapse.target]) {
+    const bool delivers = !model_.synapse_types[synapse.type].is_silent;
+    if (delivers && is_parrot_[synapse.target]) {
       pending_.add_spike(spike.step + synapse.delay - now_, synapse.target);
-    } else {
+    } else if (delivers) {
       pending_.add_weight(spike.step + synapse.delay - now_, port, synapse.target, weight);
     }
     if (!audit_) continue;
@@ -153,7 +157,12 @@ void Network::deliver(Spike spike, std::vector<WeightEvent>* recorded) {
 }
 
 Network::Weight Network::transmit(const Synapse& synapse, Step step, SynapseState& state) {
-  const SynapseTypeSpec& type = present_type(synapse.type);
+  std::optional<SynapseTypeSpec> own_type;
+  if (const auto found = own_models_.find(&state); found != own_models_.end()) {
+    own_type = {"", found->second};
+    if (state.trace.last_step == 0) state.trace = initial_trace(*own_type);
+  }
+  const SynapseTypeSpec& type = own_type ? *own_type : present_type(synapse.type);
   if (learns(type)) {
     double* own = adjacency_.own_of(state);
     const Learned learned =

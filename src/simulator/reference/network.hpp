@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/learning/weight_events.hpp"
@@ -52,6 +53,11 @@ class Network {
   };
 
   void take_states(Network& old, SourceId source);
+  /// Calls visit(source, target, port, state), for a type that has states.
+  template <class Visit>
+  void for_each_chosen(const SynapseChoice& choice, Visit visit);
+  /// Gives the synapses the model's synapse_values.
+  void find_own_models();
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);
@@ -79,6 +85,7 @@ class Network {
   Step passed_ = 0;
   Modulations modulations_{model_};
   std::map<SynapseType, SynapseTypeSpec> phases_;  // of the schedules that have begun
+  std::unordered_map<const SynapseState*, SynapseModel> own_models_;
   std::vector<bool> is_parrot_;
   std::optional<Stdp> stdp_;
   std::vector<Spike> fired_;

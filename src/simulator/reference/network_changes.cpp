@@ -1,7 +1,9 @@
 // How the reference's network follows the changes of a script.
 #include <deque>
 
+#include "simulator/model/synapse_values.hpp"
 #include "simulator/reference/network.hpp"
+#include "simulator/synapses/individual.hpp"
 #include "simulator/wiring/learning_targets.hpp"
 
 namespace spikemux::sim::reference {
@@ -10,21 +12,43 @@ void Network::renew(const Renewal& renewal) {
   const std::unique_ptr<Neurons> old = std::exchange(neurons_, std::make_unique<Neurons>(model_, subset_));
   neurons_->take_state(*old, model_, subset_, renewal);
   if (stdp_) stdp_->renew(model_, subset_);
+  if (renewal.synapse_types) find_own_models();
 }
 
-void Network::set_weights(WeightEdit& edit) {
-  settle();
-  const SynapseChoice& choice = edit.choice();
+template <class Visit>
+void Network::for_each_chosen(const SynapseChoice& choice, Visit visit) {
   for (std::size_t nth = 0; nth < choice.sources.size(); ++nth) {
     const SourceId source = choice.sources[nth];
     SynapseState* state = adjacency_.states_of(source);
     for (const Synapse& synapse : adjacency_.synapses_of(source)) {
       const SourceId target = subset_[synapse.target];
       if (synapse.type == choice.type && choice.targets.contains(target))
-        edit.apply({source, target, adjacency_.port_of(synapse)}, state->weight);
+        visit(source, target, adjacency_.port_of(synapse), *state);
       if (has_state(model_, grid_, synapse.type)) ++state;
     }
   }
+}
+
+void Network::find_own_models() {
+  own_models_.clear();
+  for (const auto& section : model_.synapse_values) {
+    ValueFinder finder(*section);
+    const SynapseModel& common = model_.synapse_types[section->choice.type].model;
+    for_each_chosen(section->choice, [&](SourceId source, SourceId target, Port port, SynapseState& state) {
+      const std::optional<std::size_t> row = finder.row_of(source, target, port);
+      if (!row) return;
+      SynapseModel& own = own_models_.try_emplace(&state, common).first->second;
+      for (const SynapseValues::Column& column : section->columns)
+        parameter_at(own, column.position) = column.at(*row);
+    });
+  }
+}
+
+void Network::set_weights(WeightEdit& edit) {
+  settle();
+  for_each_chosen(edit.choice(), [&](SourceId source, SourceId target, Port port, SynapseState& state) {
+    edit.apply({source, target, port}, state.weight);
+  });
 }
 
 void Network::take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent) {

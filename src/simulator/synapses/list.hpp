@@ -47,6 +47,14 @@ struct RulePhase {
   SynapseModel model;
 };
 
+/// A parameter in which a type's synapses may differ: see individual.hpp.
+struct IndividualParameter {
+  std::string_view name;
+  std::size_t position = 0;  ///< Among its model's.
+  bool shapes_trace = false;
+  double largest = 0;  ///< By magnitude, of the type's value and all synapses'.
+};
+
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {
   /// With the parameters that hold in that step, and no schedule.
@@ -73,6 +81,9 @@ struct SynapseTypeSpec {
   std::vector<RulePhase> schedule = {};  ///< By ascending start.
   std::optional<Normalization> normalization = {};
   std::optional<SourceId> transmitter = {};  ///< If its rule has a modulator: the volume_transmitter.
+  std::vector<IndividualParameter> individual = {};
+  bool is_silent =
+      false;  ///< Only if it is plastic. Its synapses change as ever, but their targets get nothing.
 };
 
 /// Each built-in model with its defaults.
@@ -135,6 +146,14 @@ void for_each_parameter(Model& model, Visit visit) {
         }
       },
       model);
+}
+
+/// With the largest magnitude that any of its synapses has in each parameter.
+inline SynapseTypeSpec widest(SynapseTypeSpec type) {
+  for_each_parameter(type.model, [&](std::string_view name, double& value, SynapseCondition /*condition*/) {
+    for (const IndividualParameter& each : type.individual) value = each.name == name ? each.largest : value;
+  });
+  return type;
 }
 
 /// Empty if the model has no such parameter.

@@ -5,6 +5,7 @@
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/projection_needs.hpp"
 #include "simulator/model/branches/lineage.hpp"
+#include "simulator/synapses/individual.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -19,9 +20,9 @@ double with_initial_weights(const Model& model, const Projection& projection) {
 }  // namespace
 
 double learned_range(const SynapseTypeSpec& type) {
-  const double bound = std::abs(bound_of(type).value_or(infinity));
+  const double bound = std::abs(bound_of(widest(type)).value_or(infinity));
   const bool is_frozen = synapse_parameter(type.model, "lambda") == 0 && !type.normalization &&
-                         as_defined(type.model) == nullptr;
+                         as_defined(type.model) == nullptr && find_individual(type, "lambda") == nullptr;
   double range = bound < infinity && !is_frozen ? bound : 0;
   if (bound == infinity && type.normalization) range = std::abs(type.normalization->goal);
   for (const RulePhase& phase : type.schedule)

@@ -40,7 +40,7 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
     return needs;
   }
   needs.quantum -= plastic_room;
-  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+  visit_plastic(widest(type), [&]<class Synapse>(const Synapse& synapse) {
     if constexpr (Synapse::plasticity == Plasticity::release) {
       needs.large *= synapse.largest_release();
       needs.largest *= synapse.largest_release();

@@ -7,6 +7,7 @@
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/dynamics/vectors/subgroup_values.hpp"
 #include "simulator/numerics/math.hpp"
+#include "simulator/synapses/individual.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -34,7 +35,19 @@ double advance_by(const Rule& rule, Step previous, Step step, const double*& dec
   }
 }
 
+Arrival arrival_by_pairs(const StdpTraceRule& rule, const SourceTrace& before, Step step) {
+  return {{rule.gain(before)}, rule.pairs(before) ? before.last_step : step, step};
+}
+
 }  // namespace
+
+Arrival common_arrival(const SynapseTypeSpec& type, double step_ms, const Arrival& arrival) {
+  Arrival common = arrival;
+  visit_pair_stdp(type, [&](const auto& synapse) {
+    common = arrival_by_pairs(StdpTraceRule(synapse, step_ms), *arrival.before, arrival.step);
+  });
+  return common;
+}
 
 SourceTrace initial_trace(const SynapseTypeSpec& type) {
   SourceTrace trace;
@@ -95,9 +108,8 @@ double advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, Sou
 template <class Visit>
 void TraceBatch::for_each_run(Visit visit) const {
   for (std::size_t run = 0; run < runs_.size(); ++run) {
-    const std::size_t first = runs_[run].first;
     const std::size_t end = run + 1 < runs_.size() ? runs_[run + 1].first : size_;
-    with_rule(*runs_[run].type, step_ms_, [&](const auto& rule) { visit(rule, first, end); });
+    with_rule(*runs_[run].type, step_ms_, [&](const auto& rule) { visit(rule, runs_[run], end); });
   }
 }
 
@@ -105,25 +117,25 @@ std::span<const Arrival> TraceBatch::advance_all(std::vector<SourceTrace>& befor
   decays_.resize(most_trace_decays * spikes_.size() + max_doubles);
   arrivals_.resize(spikes_.size());
   double* exponents = decays_.data();
-  for_each_run([&, step_ms = step_ms_](const auto& rule, std::size_t first, std::size_t end) {
-    for (std::size_t i = first; i < end; ++i)
+  for_each_run([&, step_ms = step_ms_](const auto& rule, Run run, std::size_t end) {
+    for (std::size_t i = run.first; i < end; ++i)
       rule.list_exponents((spikes_[i].step - spikes_[i].previous) * step_ms, exponents);
   });
   std::fill_n(exponents, max_doubles, 0);  // whole vectors are the quickest
   math::exp(std::span(decays_).first(padded(exponents - decays_.data())));
   const double* decays = decays_.data();
-  for_each_run([&]<class Rule>(const Rule& rule, std::size_t first, std::size_t end) {
-    constexpr bool keeps_before = std::is_same_v<Rule, DeclaredTraceRule>;
+  for_each_run([&]<class Rule>(const Rule& rule, Run run, std::size_t end) {
+    const bool keeps_before = std::is_same_v<Rule, DeclaredTraceRule> || is_individual(*run.type);
     if (keeps_before && befores.size() < size_) befores.resize(size_);
-    for (std::size_t i = first; i < end; ++i) {
+    for (std::size_t i = run.first; i < end; ++i) {
       const auto [trace, previous, step] = spikes_[i];
-      const SourceTrace before = *trace;
+      const SourceTrace before = {trace->first, trace->second, previous, trace->third};
       [[maybe_unused]] const double release = advance_by(rule, previous, step, decays, *trace);
-      if constexpr (keeps_before) {
-        befores[i] = {before.first, before.second, previous};
+      if (keeps_before) {
+        befores[i] = before;
         arrivals_[i] = {{.before = &befores[i]}, before.first != 0 ? previous : step, step};
       } else if constexpr (requires { rule.gain(before); }) {
-        arrivals_[i] = {{rule.gain(before)}, rule.pairs(before) ? previous : step, step};
+        arrivals_[i] = arrival_by_pairs(rule, before, step);
       } else {
         arrivals_[i] = {{release}, previous, step};
       }

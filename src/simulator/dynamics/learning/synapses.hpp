@@ -22,11 +22,14 @@ double advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, Sou
 struct Arrival {
   union {
     double value = 0;           ///< For pair STDP, the gain of the potentiations. Otherwise the release.
-    const SourceTrace* before;  ///< For a DeclaredRule: the trace that this spike has found.
+    const SourceTrace* before;  ///< For a DeclaredRule or an individual type: the trace that it has found.
   };
   Step previous = 0;  ///< The source's spike before. It is `step` if nothing potentiates.
   Step step = 0;
 };
+
+/// Turns an individual type's arrival into that of its learning synapses that have nothing of their own.
+Arrival common_arrival(const SynapseTypeSpec& type, double step_ms, const Arrival& arrival);
 
 /// For each type with a trace, the range that covers its sources.
 std::map<SynapseType, NeuronRange> traced_sources(const Model& model);
@@ -83,7 +86,7 @@ class TraceBatch {
     std::size_t first;
   };
 
-  /// Calls visit(rule, first, end) for each run, with the rule of its synapse model.
+  /// Calls visit(rule, run, end) for each run, with the rule of its synapse model.
   template <class Visit>
   void for_each_run(Visit visit) const;
 

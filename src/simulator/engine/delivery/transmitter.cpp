@@ -5,6 +5,7 @@
 #include "simulator/dynamics/learning/broken_weight.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/rows/row_batches.hpp"
+#include "simulator/synapses/individual.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -25,6 +26,7 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
       worker_(worker),
       audit_(audit),
       deliver_(std::move(deliver)),
+      history_(history),
       traces_(network.model().step_ms) {
   for (const Recorder& each : network.model().recorders) {
     if (std::holds_alternative<WeightRecorder>(each.model)) recorders_.push_back(&each);
@@ -46,6 +48,7 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, con
   if (arrivals == nullptr && has_trace(store.type())) {
     for (const RowSpike& row : rows) prefetch_trace(store.traces()[row.id]);
   }
+  if (is_individual(store.type())) return transmit_individually(type, rows, arrivals);
   if (learns(store.type())) {
     return arrivals != nullptr ? learner_->add(type, rows, arrivals)
                                : learner_->add_unsorted(type, rows, pass_traces(store, rows).data());
@@ -74,6 +77,7 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows, con
 void Transmitter::transmit_again(SynapseType type, std::span<const RowSpike> rows) {
   SynapseStore& store = network_.stores()[type];
   if (!learns(store.type())) return transmit(type, rows);
+  if (store.type().is_silent) return;
   RowBatches batches(store, rows);
   for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
     fetch_all(batches.list_lines());
@@ -87,6 +91,38 @@ void Transmitter::transmit_again(SynapseType type, std::span<const RowSpike> row
     if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch_);
     deliver_(type, batch_);
   }
+}
+
+/// Learning rows without any value of their own still take the kernel.
+void Transmitter::transmit_individually(SynapseType type, std::span<const RowSpike> rows,
+                                        const Arrival* arrivals) {
+  SynapseStore& store = network_.stores()[type];
+  const double step_ms = network_.model().step_ms;
+  IndividualRows& individual = individual_.try_emplace(type, store, step_ms, history_).first->second;
+  const Arrival* passed = arrivals == nullptr ? pass_traces(store, rows).data() : nullptr;
+  common_rows_.clear();
+  common_arrivals_.clear();
+  for (const RowSpike& row : rows) {
+    const Arrival& arrival = passed != nullptr ? passed[&row - rows.data()] : arrivals[row.id];
+    if (learns(store.type()) && individual.is_common(row)) {
+      common_rows_.emplace_back(row).id = common_arrivals_.size();
+      common_arrivals_.push_back(common_arrival(store.type(), step_ms, arrival));
+      continue;
+    }
+    network_.unpack(worker_, type, {&row, 1}, batch_);
+    if (learns(store.type())) {
+      individual.learn(row, *arrival.before, batch_);
+      network_.grid().round_plastic({batch_.weights.data(), batch_.size});
+      pass_on(type, {&row, 1}, {}, batch_);
+    } else {
+      individual.release(row, *arrival.before, singles_, releases_);
+      network_.grid().round_plastic(batch_.weights.data(), singles_, releases_);
+      pass_on(type, singles_, releases_, batch_);
+    }
+  }
+  if (common_rows_.empty()) return;
+  passed != nullptr ? learner_->add_unsorted(type, common_rows_, common_arrivals_.data())
+                    : learner_->add(type, common_rows_, common_arrivals_.data());
 }
 
 void Transmitter::finish() {
@@ -113,6 +149,7 @@ void Transmitter::pass_on(SynapseType type, std::span<const RowSpike> rows, std:
     broken_ = &store.type();
   if (audit_) audit(type, rows, batch);
   if (!recorders_.empty() && has_trace(store.type())) record(type, rows, batch);
+  if (store.type().is_silent) return;
   if (network_.bounds()[type].reaches_parrots) count_for_parrots(batch);
   if (!store.doubles().empty()) find_doubles(network_.grid(), store, rows, releases, batch);
   deliver_(type, batch);

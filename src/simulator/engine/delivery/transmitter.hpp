@@ -1,10 +1,12 @@
 // Passes spikes through synapses of any model, a batch of rows at a time.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "simulator/dynamics/learning/weight_events.hpp"
+#include "simulator/engine/delivery/individual_rows.hpp"
 #include "simulator/engine/delivery/learner.hpp"
 
 namespace spikemux::sim {
@@ -37,6 +39,7 @@ class Transmitter {
   void clear();
 
  private:
+  void transmit_individually(SynapseType type, std::span<const RowSpike> rows, const Arrival* arrivals);
   void pass_on(SynapseType type, std::span<const RowSpike> rows, std::span<const double> releases,
                DeliveryBatch& batch);
   std::span<const Arrival> pass_traces(SynapseStore& store, std::span<const RowSpike> rows);
@@ -54,6 +57,11 @@ class Transmitter {
   std::vector<WeightEvent> events_;
   std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;
+  const SpikeHistory* history_;
+  std::map<SynapseType, IndividualRows> individual_;  // by row type
+  std::vector<RowSpike> singles_;
+  std::vector<RowSpike> common_rows_;
+  std::vector<Arrival> common_arrivals_;
   TraceBatch traces_;
   std::vector<double> releases_;
   DeliveryBatch batch_;

@@ -26,8 +26,8 @@ std::vector<SynapseType> first_equals(const Model& model) {
         spec.model, [&](std::string_view, double value, SynapseCondition) { parameters.push_back(value); });
     // In a branch, types that are equal now may have been unequal, and so have unequal traces.
     // A weight_recorder must tell them apart too.
-    const bool stays_apart =
-        learns(spec) || ((model.is_branch || has_weight_recorder(model.recorders)) && has_trace(spec));
+    const bool stays_apart = learns(spec) || !spec.individual.empty() || spec.is_silent ||
+                             ((model.is_branch || has_weight_recorder(model.recorders)) && has_trace(spec));
     firsts.push_back(stays_apart ? type : by_parameters.try_emplace(parameters, type).first->second);
   }
   return firsts;

@@ -108,6 +108,8 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
         time > 2 * longest)
       longest = time, workers_[worker].slowest = claim->piece;
   }
+  if (has_silent_)
+    std::erase_if(results.fired, [&](Spike spike) { return is_silent(network_.model(), spike.source); });
   input_.help_taking(worker);
   input_.advance_to(worker, interval.last);
   if (!are_held) note_sent(worker, results.fired, interval.last);
@@ -158,6 +160,7 @@ void Neurons::reset(Worker worker) {
 }
 
 void Neurons::renew(Workers& workers, const Renewal& renewal) {
+  has_silent_ = has_silent_neurons(network_.model());
   if (renewal.recorders) samples_ = SampleStore(network_.model(), by_worker(network_.share()));
   workers.run([&](Worker worker) {
     for (const std::uint32_t tile : workers_[worker].tiles) tiles_[tile]->renew(renewal);

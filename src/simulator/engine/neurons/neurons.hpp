@@ -80,6 +80,7 @@ class Neurons {
   std::unique_ptr<SpikeHistory> history_;
   SourceTraces traces_;
   SpikesInFlight in_flight_;
+  bool has_silent_ = has_silent_neurons(network_.model());
 };
 
 }  // namespace spikemux::sim

@@ -43,6 +43,9 @@ class Network {
   /// Both by row type.
   std::span<const TypeBounds> bounds() const { return bounds_; }
   std::span<SynapseStore> stores() { return stores_; }
+  Slot slot_count(SynapseType type) const {
+    return blocks_ ? blocks_->slot_count(type) : exchange_.slot_count(type);
+  }
   /// Gives the stores' types the parameters that their schedules have in that step.
   void follow_schedules(Step step) {
     for (auto& [type, present] : scheduled_) present.model = model_.synapse_types[type].in_step(step).model;
@@ -109,9 +112,6 @@ class Network {
   std::vector<std::vector<Feed>> find_feeds(Workers& workers, const EngineOptions& options) const;
   InputGeometry::Process process(Step longest_delay) const;
   void make_stores(Step longest_delay, const EngineOptions& options);
-  Slot slot_count(SynapseType type) const {
-    return blocks_ ? blocks_->slot_count(type) : exchange_.slot_count(type);
-  }
   /// Both return the longest delay.
   Step count_in_blocks(Workers& workers, std::span<const std::vector<Feed>> feeds,
                        std::span<SourceCounters> counters);

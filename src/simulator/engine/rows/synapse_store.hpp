@@ -6,6 +6,7 @@
 #include "simulator/dynamics/learning/learned_weight.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/layout/record_format.hpp"
+#include "simulator/engine/rows/individual_store.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
 
@@ -53,6 +54,7 @@ class SynapseStore {
   /// By slot: as in ConnectionBatch::doubles. Empty unless InputGrid::has_doubles().
   std::span<const double> doubles() const { return doubles_; }
   std::span<SourceTrace> traces() { return traces_; }
+  IndividualStore& individual() { return individual_; }
   /// By slot. Empty unless they are listed.
   std::span<std::uint16_t> model_types() { return model_types_; }
 
@@ -81,6 +83,7 @@ class SynapseStore {
   LargeArray<double> doubles_;
   LargeArray<SourceTrace> traces_;  // by row, or with blocks by BlockRows::sources()
   LargeArray<std::uint16_t> model_types_;
+  IndividualStore individual_;
 };
 
 }  // namespace spikemux::sim

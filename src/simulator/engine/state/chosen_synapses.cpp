@@ -32,12 +32,11 @@ std::vector<bool> sources_to_read(const Network& network, const SynapseChoice& c
 
 }  // namespace
 
-void visit_chosen(Network& network, Workers& workers, const SpikeHistory& history,
-                  const SynapseChoice& choice, const LearnedVisitor& visit) {
+void for_each_chosen(Network& network, Workers& workers, const SynapseChoice& choice,
+                     const std::function<void(Worker, const ChosenSynapse&)>& visit) {
   const std::vector<bool> is_source = sources_to_read(network, choice);
   const std::vector<bool> is_target = marks_of(choice.targets, network.model());
   const std::span<const SourceId> neurons = network.share().neurons();
-  const std::optional<CatchingUp> modulated = catching_up_of(network, history, choice.type);
   workers.run([&](Worker worker) {
     DeliveryBatch batch;
     const auto visit_rows = [&](SynapseType type) {
@@ -46,22 +45,40 @@ void visit_chosen(Network& network, Workers& workers, const SpikeHistory& histor
         if (!is_source[row.source]) return;
         const RowSpike whole{row};
         network.unpack(worker, type, {&whole, 1}, batch);
-        const LearnedWeights weights = network.stores()[type].learned(row.first);
         for (std::size_t i = 0; i < batch.size; ++i) {
-          const SourceId target = neurons[batch.positions[i]];
-          if (!is_target[target]) continue;
-          const double present = !modulated ? weights[i].value
-                                            : modulated->present_weight({network.trace_of(type, row),
-                                                                         batch.positions[i], batch.delays[i]},
-                                                                        learned_at(weights[i]));
-          double weight = present;
-          visit(worker, {row.source, target, port, batch.delays[i]}, weight);
-          if (!modulated || weight != present) weights[i].value = weight;
+          const std::uint32_t position = batch.positions[i];
+          if (is_target[neurons[position]])
+            visit(worker, {type, row, row.first + i, position, neurons[position], port, batch.delays[i]});
         }
       });
     };
     for (const SynapseType type : network.row_types().all_of(choice.type))
       std::ranges::for_each(network.row_types().with_pooled_part(type), visit_rows);
+  });
+}
+
+void visit_chosen(Network& network, Workers& workers, const SpikeHistory& history,
+                  const SynapseChoice& choice, const LearnedVisitor& visit) {
+  const std::optional<CatchingUp> modulated = catching_up_of(network, history, choice.type);
+  for_each_chosen(network, workers, choice, [&](Worker worker, const ChosenSynapse& each) {
+    WeightInRecord& stored = network.stores()[each.row_type].learned(each.slot)[0];
+    const double present =
+        !modulated
+            ? stored.value
+            : modulated->present_weight(
+                  {network.trace_of(each.row_type, each.row), each.position, each.delay}, learned_at(stored));
+    double weight = present;
+    visit(worker, {each.row.source, each.target, each.port, each.delay}, weight);
+    if (!modulated || weight != present) stored.value = weight;
+  });
+}
+
+void visit_chosen_traces(Network& network, Workers& workers, const SynapseChoice& choice,
+                         const TraceVisitor& visit) {
+  for_each_chosen(network, workers, choice, [&](Worker worker, const ChosenSynapse& each) {
+    const SourceTrace* own = network.stores()[each.row_type].individual().own_trace(each.slot);
+    visit(worker, {each.row.source, each.target, each.port, each.delay},
+          own != nullptr ? *own : network.trace_of(each.row_type, each.row));
   });
 }
 

@@ -6,13 +6,14 @@
 namespace spikemux::sim {
 
 NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input,
-                         RoundFactors& factors)
+                         RoundFactors& factors, IndividualSynapses& individual)
     : network_(network),
       share_(network.share()),
       workers_(workers),
       neurons_(neurons),
       input_(input),
       factors_(factors),
+      individual_(individual),
       keeps_spikes_(spikes_give_input(network.model())),
       scratch_(workers.size()) {
   for (Port port = 0; port < input.size(); ++port)
@@ -29,6 +30,7 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, Bri
   const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     save_neuron(worker, index, weights, items, brief);
   };
+  individual_.gather_traces();
   read_learned_weights(network_, workers_, save, slices, &list_room_);
   if (slices == all_slices) list_room_ = {};
   saved_volleys_.reset();
@@ -71,6 +73,7 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   if (network_.keeps_spikes(position)) neurons_.history()->save(position, out);
   if (network_.learning_onto(position) > 0 && has_factors_) factors_.save(position, out);
   if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
+  individual_.save(position, out);
   items.add(neuron, item);
 }
 
@@ -81,7 +84,9 @@ void NeuronItems::load(ItemReader& items, BriefInput* brief) {
   const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     load_neuron(worker, index, weights, items, brief);
   };
+  individual_.forget_traces();
   write_learned_weights(network_, workers_, load, is_brief ? 0 : all_slices);
+  individual_.scatter_traces();
 }
 
 void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<double> weights,
@@ -104,6 +109,7 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   if (network_.keeps_spikes(position)) neurons_.history()->load(position, in);
   if (network_.learning_onto(position) > 0 && has_factors_)
     factors_.load(position, in.raw(RoundFactors::stored_bytes(in.rest())));
+  individual_.load(position, in);
   if (keeps_spikes_ && !in.empty()) {
     neurons_.in_flight().load(worker, neuron, input_.now(), in);
   } else if (sums_loaded_at_ != input_.now()) {
@@ -117,6 +123,7 @@ void NeuronItems::reset() {
   workers_.run([&](Worker worker) { neurons_.reset(worker); });
   if (neurons_.history() != nullptr) draw_first_weights(network_.model(), network_, workers_);
   neurons_.traces().clear();
+  individual_.forget_traces();
   network_.modulations() = Modulations(network_.model());
 }
 

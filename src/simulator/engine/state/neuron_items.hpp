@@ -3,20 +3,22 @@
 // An item is the neuron's learning weights, its state, each port's pending sums, its traces, any Modulations
 // and its history. If its spikes in flight follow, they stand for all pending input, and there are no sums. A
 // brief item has no weights, and BriefInput for its sums. One with only some slices serves a replay, and has
-// no sums. Both end with any RoundFactors.
+// no sums. Both end with any RoundFactors. A whole item ends with any own traces of the synapses onto it.
 #pragma once
 
 #include <atomic>
 
 #include "simulator/engine/neurons/neurons.hpp"
 #include "simulator/engine/state/brief_input.hpp"
+#include "simulator/engine/state/individual_synapses.hpp"
 #include "simulator/replay/round_factors.hpp"
 
 namespace spikemux::sim {
 
 class NeuronItems {
  public:
-  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input, RoundFactors& factors);
+  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PortInputs& input, RoundFactors& factors,
+              IndividualSynapses& individual);
 
   /// All spikes must have passed their synapses. Returns whether all pending sums are exact.
   bool save(ItemWriter& items, Slices slices, bool serves_replay, BriefInput* brief = nullptr);
@@ -44,6 +46,7 @@ class NeuronItems {
   Neurons& neurons_;
   PortInputs& input_;
   RoundFactors& factors_;
+  IndividualSynapses& individual_;
   bool has_factors_ = false;               // in the items that are being saved or loaded
   std::vector<StoredInput> stored_input_;  // by port
   bool keeps_spikes_;

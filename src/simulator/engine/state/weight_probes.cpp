@@ -147,7 +147,8 @@ std::vector<WeightSigns> WeightProbes::read(Communicator& communicator, Step ste
   };
   std::vector<std::pair<double, double>> limits;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
-    const double wmax = bound_of(model_.synapse_types[groups_[group].type].in_step(step)).value_or(infinity);
+    const double wmax =
+        bound_of(widest(model_.synapse_types[groups_[group].type].in_step(step))).value_or(infinity);
     limits.emplace_back(WeightSigns::near_zero * std::abs(per_probe(group, moments[2 * group + 1])),
                         WeightSigns::near_wmax * std::abs(wmax));
   }

@@ -5,6 +5,7 @@
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
+#include "simulator/synapses/individual.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -105,6 +106,7 @@ class BranchLimits {
                                                            : no_effect_since("no projection has this type");
     }
     const SynapseTypeSpec& type = branch_.synapse_types[*change.now];
+    if (change.key == "synapse_values") return of_horizon(*change.now, "time constant");
     if (!change.key.starts_with("params.")) return {};
     const std::string parameter = change.key.substr(change.key.find('.') + 1);
     if ((as_defined(type.model) != nullptr || parameter == "Wmax" || parameter == "Wmin") &&
@@ -120,9 +122,14 @@ class BranchLimits {
       return {"a tsodyks_synapse goes on with the origin's u, x and y"};
     if (role == SynapseRole::initial && as_defined(type.model) != nullptr)
       return {"a rule in NESTML goes on with the origin's state"};
-    if (role != SynapseRole::sets_horizon) return {};
+    if (role == SynapseRole::initial && has_own_traces(type))
+      return {"synapses with traces of their own go on with the origin's"};
+    return role == SynapseRole::sets_horizon ? of_horizon(*change.now, parameter) : Objection();
+  }
+
+  Objection of_horizon(std::size_t type, std::string_view parameter) const {
     const auto horizon_in = [&](const Model& model) {
-      return kept_horizon(model, model.synapse_types[*change.now]);
+      return kept_horizon(model, model.synapse_types[type]);
     };
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
     return {fmt::format(

@@ -8,6 +8,7 @@
 #include "simulator/model/document/overrides.hpp"
 #include "simulator/model/document/population_names.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/synapse_values.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -118,7 +119,7 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
       if (before != value || parameter.is_asked_for(documents))
         changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
     });
-    for (const char* key : {"schedule", "normalization"}) {
+    for (const char* key : {"schedule", "normalization", "individual", "silent"}) {
       const auto part_of = [&](const toml::table& document) {
         const toml::node* value = document["synapse_type"][type - 1][key].node();
         toml::table part;
@@ -132,6 +133,23 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
                                                              describe_value(before), describe_value(value))});
                         });
     }
+  }
+}
+
+/// Their lists may be long, so one change stands for all of a type's.
+void add_synapse_values(const Model& origin, const Model& branch, std::vector<Change>& changes) {
+  const auto digests_in = [&](const Model& model) {
+    std::vector<Digest> digests(model.synapse_types.size());
+    for (const auto& each : model.synapse_values)
+      digests[each->choice.type] = mix(digests[each->choice.type] + each->digest);
+    return digests;
+  };
+  const std::vector<Digest> before = digests_in(origin), now = digests_in(branch);
+  for (std::size_t type = 1; type < now.size(); ++type) {
+    if (before[type] == now[type]) continue;
+    changes.push_back(
+        {"synapse_type", type, type, "synapse_values",
+         fmt::format("synapse_type.{} has other synapse_values", branch.synapse_types[type].name)});
   }
 }
 
@@ -179,6 +197,7 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
     documents.origin["projection"][at].as_table()->erase("rescale");
   std::vector<Change> changes;
   add_synapse_types(origin, branch, documents, changes);
+  add_synapse_values(origin, branch, changes);
   add_populations(origin, branch, documents, changes);
   for (std::size_t at = 0; at < documents.restart_keys.size(); ++at) {
     const auto named = std::ranges::find_if(changes, [&](const Change& each) {

@@ -14,8 +14,8 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr std::string_view section_kinds[] = {"synapse_type", "population", "projection", "stimulus",
-                                              "recorder"};
+constexpr std::string_view section_kinds[] = {"synapse_type", "synapse_values", "population",
+                                              "projection",   "stimulus",       "recorder"};
 
 /// A branch has these from its origin, or they are no part of its past.
 constexpr std::string_view unasked_keys[] = {"name", "file", "part", "seed", "duration_ms"};

@@ -5,6 +5,7 @@
 #include "simulator/model/projection_space.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/synapse_values.hpp"
 #include "simulator/model/values/names.hpp"
 #include "simulator/numerics/expression.hpp"
 
@@ -126,6 +127,8 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
     differences.turn_to(fmt::format("{}: the synapse type {}", branch.file.string(), in_quotes(type.name)));
     differences.require_same("model", are_one_model(origin.synapse_types[i].model, type.model));
     differences.require_same("volume_transmitter", origin.synapse_types[i].transmitter == type.transmitter);
+    if (const std::string obstacle = obstacle_to_individual(origin, branch, i); !obstacle.empty())
+      differences.note(obstacle);
   }
   for (std::size_t i = 0; i < origin.projections.size(); ++i) {
     differences.turn_to(fmt::format("{}: projection {}", branch.projections[i].origin, i));

@@ -3,6 +3,7 @@
 #include "simulator/model/projection_space.hpp"
 #include "simulator/model/removed_pairs.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/synapse_values.hpp"
 #include "simulator/numerics/expression.hpp"
 #include "simulator/stimuli/poisson_generator.hpp"
 #include "simulator/stimuli/spike_generator.hpp"
@@ -95,6 +96,9 @@ class Digester {
   void add(const SynapseTypeSpec& type) {
     add(type.model);
     if (type.transmitter) (*this)(std::string_view("volume_transmitter"), *type.transmitter);
+    for (const IndividualParameter& each : type.individual)
+      (*this)(std::string_view("individual"), each.name);
+    if (type.is_silent) add(std::string_view("silent"));
     for (const RulePhase& phase : type.schedule)
       (*this)(std::string_view("phase"), phase.start, SynapseTypeSpec{"", phase.model});
     if (const auto& n = type.normalization)
@@ -109,6 +113,8 @@ class Digester {
     }
     for (const auto& [key, values] : p.port_parameters) (*this)(key, values);
     if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
+    if (!p.silent.empty())
+      (*this)(std::string_view("silent"), std::vector<int>(p.silent.begin(), p.silent.end()));
     if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
     if (p.old_first) (*this)(std::string_view("old_first"), *p.old_first);
   }
@@ -168,6 +174,7 @@ class Digester {
 Digest model_digest(const Model& model) {
   Digester add;
   add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
+  for (const auto& section : model.synapse_values) add(std::string_view("synapse_values"), section->digest);
   if (!model.recorders.empty()) add(model.recorders);
   if (!model.first_twins.empty()) add(first_twin_key, model.first_twins);
   if (model.longest_tau_plus > 0) add(std::string_view("longest_tau_plus"), model.longest_tau_plus);

@@ -98,8 +98,8 @@ Model read_outline(const toml::table& root) {
 Model read_model(const toml::table& root, const Path& file, const ModelOverrides& overrides,
                  std::span<const Projection> surveyed) {
   const Table document(root, "the model", read_quirks(root).with(overrides.quirks));
-  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder",
-                       copy_mark_key, first_twin_key, passed_streams_key, placed_streams_key,
+  document.allow_only({"simulation", "synapse_type", "synapse_values", "population", "projection", "stimulus",
+                       "recorder", copy_mark_key, first_twin_key, passed_streams_key, placed_streams_key,
                        listed_draws_key});
   ModelDraft draft;
   draft.folder = file.parent_path();
@@ -111,6 +111,7 @@ Model read_model(const toml::table& root, const Path& file, const ModelOverrides
   read_synapse_types(document, draft);
   read_populations(document, draft);
   read_volume_transmitters(document, draft);
+  read_synapse_values(document, draft);
   read_recorders(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);

@@ -74,9 +74,14 @@ struct ModelDraft {
 void read_synapse_types(const Table& document, ModelDraft& draft);
 void read_populations(const Table& document, ModelDraft& draft);
 void read_volume_transmitters(const Table& document, ModelDraft& draft);
+void read_synapse_values(const Table& document, ModelDraft& draft);
 void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
+
+double read_synapse_parameter(const Field& field, SynapseCondition condition);
+/// A type's `individual`, once all else of it is read.
+void read_individual(const Field& names, SynapseTypeSpec& type);
 
 /// The keys that a section of that model may have. For an unknown one, those of all models.
 Names keys_of_stimulus(std::string_view model);

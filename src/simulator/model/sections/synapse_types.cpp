@@ -11,18 +11,6 @@ namespace {
 
 constexpr std::string_view built_in_type = StaticSynapse::name;
 
-double read_parameter(const Field& field, SynapseCondition condition) {
-  using enum SynapseCondition;
-  const bool is_time = condition == time_constant || condition == time_constant_or_zero;
-  const double value = is_time ? field.number_or(infinity) : field.number();
-  if (condition == time_constant && value <= 0) field.must_be("above 0");
-  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0)
-    field.must_be("at least 0");
-  if (condition == not_zero && value == 0) field.must_be("above or below 0");
-  if (condition == fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
-  return value;
-}
-
 SynapseModel read_model(const Field& name, const ModelDraft& draft) {
   if (names_nestml(name.node()))
     return defined_model(
@@ -53,7 +41,7 @@ void read_parameters(const Table& params, SynapseModel& model) {
   for_each_parameter(model, [&](std::string_view name, double, SynapseCondition) { names.push_back(name); });
   params.allow_only(names, fmt::format("parameter of {}", name_of(model)));
   for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
-    if (const auto field = params.find(name)) value = read_parameter(*field, condition);
+    if (const auto field = params.find(name)) value = read_synapse_parameter(*field, condition);
   });
   if (auto* defined = std::get_if<DefinedSynapse>(&model)) return defined->compile();
   if (auto* defined = std::get_if<DefinedRelease>(&model)) return defined->compile();
@@ -93,6 +81,18 @@ SourceId read_transmitter(const Field& field, const ModelDraft& draft) {
 
 }  // namespace
 
+double read_synapse_parameter(const Field& field, SynapseCondition condition) {
+  using enum SynapseCondition;
+  const bool is_time = condition == time_constant || condition == time_constant_or_zero;
+  const double value = is_time ? field.number_or(infinity) : field.number();
+  if (condition == time_constant && value <= 0) field.must_be("above 0");
+  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0)
+    field.must_be("at least 0");
+  if (condition == not_zero && value == 0) field.must_be("above or below 0");
+  if (condition == fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
+  return value;
+}
+
 void read_volume_transmitters(const Table& document, ModelDraft& draft) {
   auto& types = draft.model.synapse_types;
   for (auto type = types.begin(); const Table& table : document.tables("synapse_type")) {
@@ -115,13 +115,17 @@ void read_synapse_types(const Table& document, ModelDraft& draft) {
     if (types.size() == max_synapse_types) {
       table.refuse(fmt::format("the limit is {} synapse types, with the built-in one", max_synapse_types));
     }
-    table.allow_only(
-        {"name", "model", "copy_of", "params", "schedule", "normalization", "volume_transmitter"});
+    table.allow_only({"name", "model", "copy_of", "params", "schedule", "normalization", "volume_transmitter",
+                      "individual", "silent"});
     SynapseModel model = starting_point(table, draft);
     if (const auto params = table.find("params")) read_parameters(params->table(), model);
     draft.synapse_types.declare(table.get("name"));
     types.push_back({table.get("name").text(), model});
     read_learning_protocol(table, draft.model.step_ms, read_parameters, types.back());
+    if (const auto names = table.find("individual")) read_individual(*names, types.back());
+    types.back().is_silent = table.find("silent") && table.get("silent").flag();
+    if (types.back().is_silent && !has_trace(types.back()))
+      table.get("silent").refuse("only plastic synapses can be silent; give static ones the weight 0");
   }
 }
 

@@ -35,7 +35,7 @@ Range range_in(std::string_view text) {
 /// Those that learning does not pass, ascending.
 std::vector<double> bounds_of_rule(const SynapseTypeSpec& type) {
   if (!learns(type)) return {};
-  const auto [low, high] = weight_range(type);
+  const auto [low, high] = weight_range(widest(type));
   if (std::isinf(low) || std::isinf(high)) return {std::isinf(low) ? high : low};
   return {low, high};
 }

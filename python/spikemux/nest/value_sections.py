@@ -1,0 +1,101 @@
+"""A model's [[synapse_values]]: parameters that some synapses have in place of their type's."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..toml_text import COMMENT
+from .links import pair_keys
+from .nodes import Ids
+from .overrides import id_ranges
+
+MOST_ROWS_TO_EXTEND = 2000  # A loop over single connections needs few sections, and copies little.
+
+
+def turns_of(pairs: NDArray[Any]) -> NDArray[Any]:
+    """How many equal ones come before each."""
+    order = np.argsort(pairs, kind="stable")
+    ascending, turns = pairs[order], np.empty(len(order), np.int32)
+    turns[order] = np.arange(len(order)) - ascending.searchsorted(ascending)
+    return turns
+
+
+@dataclass(frozen=True, eq=False)
+class Section:
+    """Without `turns`, it has all synapses from any of the sources onto any of the targets.
+
+    Otherwise all three are columns, and so are the values. A later row for the same synapse wins.
+    """
+
+    synapse_type: str
+    line: str
+    receptor: int | None
+    sources: Ids
+    targets: Ids
+    turns: NDArray[Any] | None
+    values: dict[str, Any]
+
+    def without(self, key: str) -> Section:
+        if key not in self.values:
+            return self
+        return replace(self, values={other: each for other, each in self.values.items() if other != key})
+
+    def joined(self, later: Section) -> Section | None:
+        """None unless one section can say both."""
+        if self.turns is None or later.turns is None or len(self.turns) > MOST_ROWS_TO_EXTEND:
+            return None
+        if self.receptor != later.receptor or self.values.keys() != later.values.keys():
+            return None
+        return replace(
+            self,
+            sources=np.concatenate([self.sources, later.sources]),
+            targets=np.concatenate([self.targets, later.targets]),
+            turns=np.concatenate([self.turns, later.turns]),
+            values={key: np.concatenate([each, later.values[key]]) for key, each in self.values.items()},
+        )
+
+    @cached_property
+    def _rows(self) -> NDArray[Any]:
+        """Those that count, sorted by source, target and turn."""
+        assert self.turns is not None
+        pairs = pair_keys(self.sources, self.targets)
+        rows = np.lexsort((self.turns, pairs))
+        return rows[np.append((np.diff(pairs[rows]) != 0) | (np.diff(self.turns[rows]) != 0), True)]
+
+    @cached_property
+    def _codes(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Beside those rows: their pairs, and each pair's first position together with the turn."""
+        assert self.turns is not None
+        pairs = pair_keys(self.sources, self.targets)[self._rows]
+        return pairs, pair_keys(pairs.searchsorted(pairs), self.turns[self._rows])
+
+    def put(self, key: str, sources: Ids, targets: Ids, turns: Any, into: NDArray[Any]) -> None:
+        """Gives its values to those of these synapses that it has."""
+        if self.turns is None:
+            into[np.isin(sources, self.sources) & np.isin(targets, self.targets)] = self.values[key]
+            return
+        (pairs, codes), wanted = self._codes, pair_keys(sources, targets)
+        at = np.minimum(codes.searchsorted(pair_keys(pairs.searchsorted(wanted), turns)), len(codes) - 1)
+        is_own = (pairs[at] == wanted) & (self.turns[self._rows[at]] == turns)
+        into[is_own] = self.values[key][self._rows[at[is_own]]]
+
+    @cached_property
+    def table(self) -> Table:
+        """With NEST's ids."""
+        head = {COMMENT: self.line, "synapse_type": self.synapse_type, "receptor_type": self.receptor}
+        if self.turns is None:
+            ends = {"source": id_ranges(self.sources), "target": id_ranges(self.targets)}
+            return head | ends | {"params": self.values}
+        rows = self._rows
+        return head | {
+            "source": self.sources[rows],
+            "target": self.targets[rows],
+            "turn": self.turns[rows] if self.turns.any() else None,
+            "params": {key: each[rows] for key, each in self.values.items()},
+        }

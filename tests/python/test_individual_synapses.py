@@ -1,0 +1,231 @@
+"""Synapses of one type that differ in their parameters, in model files and in scripts."""
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from live_scripts import assert_equals_reference, no_program_is_left, start  # noqa: F401
+from spikemux.errors import InputError, UnsupportedError
+from spikemux.nest import kernel, listing
+from spikemux.program import call
+
+RULES = {
+    "stdp_synapse": {"lambda": 0.1, "mu_plus": 0.5, "Wmax": 25.0, "tau_plus": 7.0, "Kplus": 2.0},
+    "stdp_pl_synapse_hom": {"lambda": 0.0, "mu": 0.7},
+    "stdp_triplet_synapse": {"Aplus": 0.2, "tau_plus_triplet": 30.0},
+    "stdp_nn_pre_centered_synapse": {"alpha": 3.0, "tau_plus": 40.0},
+    "vogels_sprekeler_synapse": {"eta": 0.3, "Wmax": 40.0},
+    "tsodyks2_synapse": {"U": 0.1, "x": 0.4, "tau_rec": 30.0},
+    "tsodyks_synapse": {"U": 0.9, "tau_fac": 50.0},
+}
+LAYOUTS = [
+    {"threads": 1},
+    {"processes": 2, "threads": 4, "workers": 2, "sharing": "by-target"},
+    {"threads": 3, "sharing": "by-source"},
+    {"processes": 2, "threads": 2, "sharing": "by-block"},
+    {"threads": 4, "workers": 2, "compression": "off"},
+]
+
+
+def network(rules=RULES, duration=300):
+    """Each pair has several synapses, of two projections, and some sources have no value of their own."""
+    model, draw = spikemux.Model(duration, seed=5), np.random.default_rng(1)
+    model.add_population("E", 600, "iaf_psc_exp", params={"I_e": spikemux.uniform(370, 500)})
+    sections = model.document["synapse_values"] = []
+    for rule, values in rules.items():
+        params = {"Wmax": 50.0} if "vogels" in rule else None
+        model.add_synapse_type(rule, rule, params=params, individual=list(values))
+        for delay in (spikemux.uniform(1, 2), 4.0):
+            sources = {"first": 1, "last": 40}
+            model.add_projection(
+                sources, "E", "fixed_indegree", indegree=15, weight=6.3, delay=delay, synapse_type=rule
+            )
+        block = {"source": {"first": 1, "last": 9}, "target": {"first": 2, "last": 500, "step": 3}}
+        rows = np.unique(draw.integers([5, 1, 0], [30, 601, 3], (9000, 3)), axis=0)
+        listed = dict(zip(("source", "target", "turn"), rows.T, strict=True))
+        drawn = {key: value * draw.uniform(0.5, 1, len(rows)) for key, value in values.items()}
+        sections += [{"synapse_type": rule, **block, "params": values}]
+        sections += [{"synapse_type": rule, **listed, "params": drawn}]
+    return model
+
+
+def digests(run):
+    return [run.report()[key] for key in ("record_digest", "weights_digest", "synaptic_events")]
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("individual")
+    call("reference", network().save(folder / "model.toml"), "--out", folder / "reference")
+    return digests(spikemux.Run(folder / "reference"))
+
+
+@pytest.mark.parametrize("number", range(len(LAYOUTS)))
+def test_every_layout_and_a_resume_on_another_give_the_reference(number, expected, tmp_path):
+    run = spikemux.run(network(duration=140), tmp_path / "run", progress=False, **LAYOUTS[number])
+    after = {
+        "processes": 1,
+        "workers": LAYOUTS[number - 1]["threads"],
+        "sharing": "auto",
+        "compression": "auto",
+    }
+    run = spikemux.resume(run, duration=300, progress=False, **after | LAYOUTS[number - 1])
+    assert digests(run) == expected
+
+
+def test_a_request_to_replay_the_weights_does_not_lose_own_values(expected, tmp_path):
+    options = {"threads": 1, "progress": False, "checkpoint_every": 20, "weights_every": 1000}
+    run = spikemux.run(network(duration=140), tmp_path / "run", **options)
+    assert digests(spikemux.resume(run, duration=300, progress=False)) == expected
+
+
+def test_values_for_all_synapses_equal_those_of_the_type(tmp_path):
+    own, common = network(), network()
+    own.document["synapse_values"] = [{"synapse_type": rule, "params": each} for rule, each in RULES.items()]
+    common.document["synapse_values"] = []
+    for section in common.document["synapse_type"]:
+        section |= {"individual": None, "params": (section["params"] or {}) | RULES[section["name"]]}
+    first, second = (
+        digests(spikemux.run(model, tmp_path / name, threads=1, progress=False))
+        for name, model in (("own", own), ("common", common))
+    )
+    assert first == second
+
+
+@pytest.mark.parametrize(
+    ("of_type", "of_values", "message"),
+    [
+        ({"individual": ["lamda"]}, {}, "unknown parameter"),
+        ({"individual": ["alpha"]}, {}, "must list lambda as individual"),
+        ({"schedule": [{"start": 5, "params": {"lambda": 0}}]}, {}, "cannot be individual"),
+        ({"normalization": {"interval": 5, "mean": 6}}, {}, "one Wmax"),
+        ({}, {"params": {"Wmax": -1}}, "sign"),
+        ({}, {"params": {"tau_plus": 0}}, "above 0"),
+        ({}, {"source": [2, 1], "target": [1, 1], "params": {"Wmax": [1, 2]}}, "must be sorted"),
+        ({}, {"source": [1, 2], "target": [1, 1], "params": {"Wmax": [1]}}, "one for each listed"),
+        ({}, {"source": [1, 2], "target": [1], "params": {"Wmax": [1, 2]}}, "one entry for each"),
+        ({}, {"source": 601}, "601"),
+    ],
+)
+def test_bad_values_are_refused(of_type, of_values, message):
+    model = network({"stdp_synapse": RULES["stdp_synapse"]})
+    model.document["synapse_type"][0] |= of_type
+    model.document["synapse_values"] = [model.document["synapse_values"][0] | of_values]
+    with pytest.raises(InputError, match=message):
+        spikemux.plan(model)
+
+
+def script(model, out=None, size=30, **options):
+    start(out, **options)
+    neurons = nest.Create("iaf_psc_exp", size, {"I_e": np.linspace(400, 900, size)})
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(neurons, recorder)
+    for _ in range(2):
+        rule = {"rule": "fixed_indegree", "indegree": 12}
+        nest.Connect(neurons, neurons, rule, {"synapse_model": model, "weight": 9.0})
+    return neurons, recorder
+
+
+@pytest.mark.parametrize(("model", "key"), [("stdp_synapse", "Wmax"), ("tsodyks2_synapse", "tau_rec")])
+def test_a_branch_of_a_kept_run_goes_on_as_the_script_would(model, key, tmp_path):
+    def play(out, last):
+        neurons, recorder = script(model, out)
+        for step, ends in enumerate([{"source": neurons[:9]}, {}, {"target": neurons[5:20]}]):
+            nest.Simulate(40)
+            synapses = nest.GetConnections(**ends, synapse_model=model)
+            synapses.set({key: (np.add(synapses.source, synapses.target) * (3 - step)).tolist()})
+        nest.Simulate(last)
+        return recorder.events["times"]
+
+    times = play(None, 140)
+    play(tmp_path, 40)
+    nest.ResetKernel()
+    assert_equals_reference(tmp_path / "run-1")
+    branch = spikemux.branch(tmp_path / "run-1", tmp_path / "branch", duration=260, progress=False)
+    own = branch.spikes().times_ms
+    np.testing.assert_allclose(np.sort(own[own > 160]), np.sort(times[times > 160]))
+
+
+def test_a_branch_keeps_what_own_traces_rest_on(tmp_path):
+    rules = {"tsodyks2_synapse": RULES["tsodyks2_synapse"], "stdp_synapse": {"tau_plus": 1.0}}
+    model = network(rules, 600)
+    origin = spikemux.run(model, tmp_path / "origin", threads=1, progress=False)
+
+    def refusal(change):
+        changed = network(rules, 700)
+        change(changed.document)
+        with pytest.raises(InputError) as caught:
+            spikemux.branch(origin, tmp_path / "branch", model=changed.save(tmp_path / "new.toml"))
+        return str(caught.value)
+
+    def drop_all(document):
+        document["synapse_type"][1]["individual"] = None
+        del document["synapse_values"][2:]
+
+    assert "must keep tau_plus individual" in refusal(drop_all)
+    assert "initial values" in refusal(lambda document: document["synapse_values"].pop(0))
+    assert "forgotten" in refusal(
+        lambda document: document["synapse_values"][2].update(params={"tau_plus": 99})
+    )
+
+
+def test_blocks_and_whole_types_are_set_without_a_list_and_one_value_makes_a_type_fast_again(monkeypatch):
+    neurons, _ = script("tsodyks2_synapse")
+    nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 40}, "stdp_synapse")
+    nest.Simulate(10)
+
+    def sent():
+        nest.Simulate(10)
+        document = kernel.current()._live._latest
+        return [each["individual"] for each in document["synapse_type"]], len(document["synapse_values"])
+
+    monkeypatch.setattr(listing, "MOST_LISTED", 10)
+    nest.GetConnections(synapse_model="tsodyks2_synapse").set(U=0.2)
+    nest.GetConnections(neurons[:9], synapse_model="stdp_synapse").set({"lambda": 0.01})  # As it is.
+    assert sent() == ([None, None], 0)
+    nest.GetConnections(neurons[:9], synapse_model="stdp_synapse").set({"lambda": 0.0})
+    assert sent() == ([None, ["lambda"]], 1)
+    nest.GetConnections(synapse_model="stdp_synapse").set({"lambda": 0.0})
+    assert sent() == ([None, None], 0)
+    nest.GetConnections(target=neurons[:9], synapse_model="tsodyks2_synapse").set(U=0.4)
+    assert sent() == ([["U"], None], 2)
+
+
+def test_ten_thousand_drawn_values_and_as_many_connects_share_one_type():
+    start()
+    parrot, neurons = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp", 10_000)
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [1.0, 5.0]}), parrot)
+    synapse = {"synapse_model": "tsodyks2_synapse", "tau_fac": 0.0}
+    nest.Connect(parrot, neurons, syn_spec=synapse | {"U": nest.random.uniform(0.1, 0.9)})
+    for nth in range(100):
+        nest.Connect(parrot, neurons[nth], syn_spec=synapse | {"U": nth / 100})
+    nest.Simulate(10)
+    synapses = nest.GetConnections(parrot)
+    assert len(set(synapses.U)) == 10_100
+    assert synapses.u == synapses.U
+    np.testing.assert_allclose(synapses.x, 1 - 0.5 * np.exp(-4 / 800))
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [({"Wmax": -5.0}, "another sign"), ({"Kplus": 1.0}, "a new Kplus"), ({"alpha": np.nan}, "nan")],
+)
+def test_a_refused_call_sets_nothing(values, message):
+    neurons, _ = script("stdp_synapse")
+    nest.Simulate(10)
+    synapses = nest.GetConnections(neurons[:3], neurons)
+    before = synapses.get()
+    with pytest.raises(UnsupportedError, match=message):
+        synapses.set({"lambda": 0.5, "weight": 1.0} | values)
+    assert synapses.get() == before
+
+
+def test_what_a_frozen_neuron_cannot_do_is_refused():
+    neurons, _ = script("stdp_synapse")
+    neurons[:2].frozen = True
+    nest.Simulate(10)
+    with pytest.raises(UnsupportedError, match="thawing"):
+        neurons.frozen = False
+    nest.Connect(nest.Create("voltmeter"), neurons[1:3])
+    with pytest.raises(UnsupportedError, match="multimeter on a frozen neuron"):
+        nest.Simulate(10)
