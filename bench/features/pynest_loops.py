@@ -13,7 +13,7 @@ STATIC, LEARNING = "static_synapse", "stdp_pl_synapse_hom"
 
 
 class Network:
-    def __init__(self, size: int, indegree: int, learns: bool) -> None:
+    def __init__(self, size: int, indegree: int, learns: bool, has_readers: bool) -> None:
         nest.ResetKernel()
         nest.set(local_num_threads=len(os.sched_getaffinity(0)), rng_seed=1)
         times = {"tau_syn_ex": 1.0, "tau_syn_in": 1.0, "V_m": nest.random.uniform(-70, -55)}
@@ -38,6 +38,9 @@ class Network:
         )
         for generator, targets in ((background, neurons), (self.stimulus, self.excitatory[:1000])):
             nest.Connect(generator, targets, syn_spec={"weight": 20.0, "delay": 1.5})
+        if has_readers:
+            self.readers = nest.Create("iaf_psc_exp", 20)
+            nest.Connect(self.excitatory[:20], self.readers, syn_spec={"weight": 20.0, "delay": 1.5})
         self.recorder = nest.Create("spike_recorder")
         nest.Connect(neurons, self.recorder)
         self.rng = np.random.default_rng(1)
@@ -64,6 +67,12 @@ class Network:
     def neuron(self) -> None:
         self.excitatory[int(self.rng.integers(1000))].set(V_m=-60.0, I_e=self.rng.uniform(0, 10))
 
+    def neurons(self) -> None:
+        for place, current in zip(
+            self.rng.integers(1000, size=40).tolist(), self.rng.uniform(0, 10, 40).tolist(), strict=True
+        ):
+            self.excitatory[place].I_e = current
+
     def currents(self) -> None:
         self.excitatory.I_e = self.rng.uniform(0, 10, len(self.excitatory)).tolist()
 
@@ -73,6 +82,26 @@ class Network:
     def pixel(self) -> None:
         self.pixels[int(self.rng.integers(len(self.pixels)))].rate = self.rng.uniform(0, 100)
 
+    def synapses(self) -> None:
+        """As in a reward rule that is written in Python."""
+        for each in self.static_inputs:
+            each.get(["source", "target", "weight"])
+        for each in self.static_inputs[:20]:
+            each.weight += self.rng.uniform()
+
+    def recorders(self) -> None:
+        self.own_recorders[int(self.rng.integers(1000))].get("n_events")
+
+    @cached_property
+    def static_inputs(self) -> Any:
+        return nest.GetConnections(target=self.readers)
+
+    @cached_property
+    def own_recorders(self) -> Any:
+        recorders = nest.Create("spike_recorder", 1000)
+        nest.Connect(self.excitatory[:1000], recorders, "one_to_one")
+        return recorders
+
     @cached_property
     def pixels(self) -> Any:
         generators = nest.Create("poisson_generator", 784, {"rate": self.rng.uniform(0, 100, 784).tolist()})
@@ -80,7 +109,20 @@ class Network:
         return generators
 
 
-LOOPS = ("read", "closed", "trial", "weights", "normalise", "neuron", "currents", "image", "pixel")
+LOOPS = (
+    "read",
+    "closed",
+    "trial",
+    "weights",
+    "normalise",
+    "neuron",
+    "neurons",
+    "currents",
+    "image",
+    "pixel",
+    "synapses",
+    "recorders",
+)
 
 
 def main() -> None:
@@ -93,7 +135,8 @@ def main() -> None:
     given = parser.parse_args()
     nest.verbosity = nest.VerbosityLevel.ERROR
     for name in given.loops:
-        network, times = Network(given.neurons, given.indegree, name in ("weights", "normalise")), []
+        network = Network(given.neurons, given.indegree, name in ("weights", "normalise"), name == "synapses")
+        times = []
         nest.Simulate(100)
         for _ in range(given.calls):
             began = time.perf_counter()

@@ -8,6 +8,7 @@ import random
 import signal
 from contextlib import contextmanager
 
+import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
@@ -24,6 +25,7 @@ from live_scripts import (
 )
 from random_scripts import Script
 from spikemux.nest import kernel, live, parting_edit
+from spikemux.nest.messages import ADVANCE
 from spikemux.nest.server import Server
 from spikemux.program import attempt, call
 
@@ -126,8 +128,8 @@ def test_a_change_after_an_undone_simulate_is_kept(end, tmp_path):
 
 
 LOOPS = [
-    "for i in range(33): neurons[i % 2].set(I_e=float(i), V_m=-60.0 - i)",
-    "for i in range(33): neurons[i % 2].set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
+    "for i in range(33): neurons.set(I_e=[float(i), 1.0], V_m=-60.0 - i)",
+    "for i in range(33): neurons.set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
     "for i in range(33): noise.rate = 1.0 + i; neurons.set([{'I_e': 1.0}, {'I_e': float(i)}])",
 ]
 
@@ -151,6 +153,69 @@ def test_a_kill_right_after_a_loop_of_sets_loses_none(loop, end, tmp_path):
     assert_log_as_after_a_plain_end(loop, end, tmp_path)
 
 
+SETS_OF_SOME = [
+    "neurons[i % 5].set(I_e=float(i), V_m=-60.0 - i % 9)",
+    "neurons[i % 2].set(I_e=nest.random.uniform(), V_m=nest.random.normal(-60))",
+    "neurons[1:3].set(E_L=[-70.0 + i % 3, -69.0], tau_m=5.0 + i)",
+    "neurons[0].V_m = -70.0",  # Its initial value.
+    "neurons[i % 3].C_m = 100.0 + i; i == 50 and neurons.set(C_m=200.0, V_m=-61.0)",
+    "neurons[4].I_e = 9.0 * i; i == 50 and noise.set(rate=900.0); neurons[i % 2].V_th = -69.9 + i / 50",
+    "drawn[i].I_e = 300.0",
+]
+
+
+def record_after(calls, end, out):
+    """Up to 30 ms after the script's end, with all potentials."""
+
+    def script():
+        neurons = nest.Create("iaf_psc_exp", 6, {"I_e": 100.0, "tau_m": np.arange(8.0, 14.0)})
+        drawn = nest.Create(
+            "iaf_psc_exp", 20_001 if "drawn" in calls else 200, {"I_e": nest.random.uniform(0, 50)}
+        )
+        nest.Connect(noise := nest.Create("poisson_generator", params={"rate": 500.0}), neurons)
+        nest.Connect(nest.Create("voltmeter"), neurons + drawn[:200])
+        nest.Simulate(10)
+        exec(calls, {"nest": nest, "neurons": neurons, "drawn": drawn, "noise": noise})
+        end()
+
+    return spikemux.resume(run_killed(script, out), duration=40, threads=1, progress=False)
+
+
+@pytest.mark.parametrize("call", SETS_OF_SOME)
+def test_a_kill_loses_no_set_of_some_neurons_in_a_loop_of_any_length(call, tmp_path):
+    loop = f"for i in range(150): {call}"
+    plain = record_after(loop, lambda: (nest.ResetKernel(), die()), tmp_path / "plain")
+    assert not spikemux.compare(plain, record_after(f"# {call}", die, tmp_path / "unchanged"))
+    for end in (die, kill_the_job, die_once_the_edit_is_sent):
+        assert spikemux.compare(plain, record_after(loop, end, tmp_path / end.__name__))
+
+
+def die_once_the_edit_is_sent():
+    real = Server.ask
+    Server.ask = lambda self, request: die() if request.verb == ADVANCE else real(self, request)
+    nest.Simulate(1)
+
+
+def test_sets_of_some_neurons_work_out_no_edit(tmp_path, monkeypatch):
+    start(tmp_path)
+    simulate_and_change("")
+    with monkeypatch.context() as patch:
+        patch.setattr(live, "edit_between", lambda *_, **__: pytest.fail("it did"))
+        nest.NodeCollection([1]).set(I_e=5.0, V_m=-60.0)
+
+
+@pytest.mark.parametrize("cut", [lambda text: text[:-2], lambda text: text.replace("[3.0]", "[8.0]")])
+def test_a_damaged_set_of_some_neurons_is_not_taken_in(cut, tmp_path):
+    def script():
+        for at, neuron in enumerate(silence_neurons(5)):
+            neuron.I_e = float(at)
+        kill_the_job()
+
+    file = (run := run_killed(script, tmp_path)) / "unsent-changes-100"
+    file.write_text(cut(file.read_text()))
+    assert_says_that_it_lacks_changes(run)
+
+
 def test_generators_can_be_created_in_a_loop(tmp_path):
     loop = "for each in [nest.Create('dc_generator', params={'amplitude': 1.0 + i}) for i in range(40)]:"
     assert_log_as_after_a_plain_end(f"{loop} nest.Connect(each, neurons)", die, tmp_path)
@@ -166,8 +231,8 @@ def silence_neurons(count):
     neurons = nest.Create("iaf_psc_exp", count, {"I_e": 500.0})
     nest.Connect(neurons, nest.Create("spike_recorder"))
     nest.Simulate(10)
-    for neuron in neurons:
-        neuron.I_e = 0.0
+    for left in range(count)[::-1]:  # Each of these needs the whole edit.
+        neurons.I_e = [500.0] * left + [0.0] * (count - left)
     return neurons
 
 
@@ -360,7 +425,7 @@ IDLE_CALLS = [
     "nest.SetDefaults('stdp_synapse_hom', {'tau_plus': 20.0})",
 ]
 SMALL_CHANGES = [
-    "neurons[0].V_m = -70.0",  # Its initial value.
+    "neurons.V_m = -70.0",  # Their initial value.
     "neurons.set([{'I_e': 0.0}, {'I_e': 1.0}])",
     "noise[0].rate = 10.0",  # It gets noise of its own.
     "times.spike_times = [5.0, 21.0]",

@@ -22,7 +22,7 @@ from .errors import (
     missing_name,
     unsupported,
 )
-from .footprints import of_nodes
+from .footprints import footprint_of_set
 from .kernel import Kernel, changing_model, current
 from .layers import Layer
 from .node_status import as_indexed, get_values, keys_of, set_each, set_values, status_of
@@ -54,6 +54,8 @@ class NodeCollection:
         return (self._of(self._ids[i : i + 1]) for i in range(len(self)))
 
     def __getitem__(self, key: Any) -> NodeCollection:
+        if type(key) is int and 0 <= key < len(self._ids):
+            return self._of(self._ids[key : key + 1].copy())
         if isinstance(key, slice):
             return self._sliced(key)
         if not isinstance(key, Integral | list | tuple | np.ndarray):
@@ -176,11 +178,12 @@ class NodeCollection:
                 refuse_matrices(table)
         if len(tables) not in (1, len(self)):
             raise NESTError(f"set needs a dict for each of the {len(self)} nodes, not {len(tables)}")
-        with changing_model(lambda: of_nodes(self._kernel.nodes, ids_of(self), tables)):
+        kernel, ids = self._kernel, ids_of(self)
+        with changing_model(lambda: footprint_of_set(kernel.nodes, ids, tables, kernel.new_state)):
             if len(tables) == 1:
-                set_values(self._kernel, ids_of(self), *tables)
+                set_values(kernel, ids, *tables)
             else:
-                set_each(self._kernel, ids_of(self), list(tables))
+                set_each(kernel, ids, list(tables))
 
     def _of(self, ids: Ids) -> NodeCollection:
         return collection_of(ids, self._kernel, self._layer)

@@ -39,11 +39,11 @@ class Order:
         none = np.empty(0, np.int64)
         self.parts = np.repeat(np.arange(len(parts)), [len(rows) for _, rows in parts]) if parts else none
         self.rows = np.concatenate([none, *(rows for _, rows in parts)])
-        self._sources = np.concatenate([none, *(link.sources[rows] for link, rows in parts)])
-        self._targets = np.concatenate([none, *(link.targets[rows] for link, rows in parts)])
-        order = np.lexsort([self._sources, self._made(), *self._walk(query.sorts)])
+        self.sources = np.concatenate([none, *(link.sources[rows] for link, rows in parts)])
+        self.targets = np.concatenate([none, *(link.targets[rows] for link, rows in parts)])
+        order = np.lexsort([self.sources, self._made(), *self._walk(query.sorts)])
         self.parts, self.rows = self.parts[order], self.rows[order]
-        self._sources, self._targets = self._sources[order], self._targets[order]
+        self.sources, self.targets = self.sources[order], self.targets[order]
 
     @cached_property
     def groups(self) -> NDArray[Any]:
@@ -54,7 +54,7 @@ class Order:
     def _orders_of_nest(self) -> Iterator[NDArray[Any]]:
         """As ranks. Connections that share one may come in any order."""
         query, is_drawn = self._query, self._each(lambda link: link.pairing == "random", bool)
-        made = [self._sources * ~is_drawn, np.where(is_drawn, self._made() >> 32 << 32, self._made())]
+        made = [self.sources * ~is_drawn, np.where(is_drawn, self._made() >> 32 << 32, self._made())]
         yield (plain := _ranks(*made, *self._walk(query.sorts)))
         if query.sorts and not query.has_simulated:
             yield _ranks(*made, *self._walk(sorts=False))
@@ -64,10 +64,10 @@ class Order:
             yield _ranks(plain * is_stable, *self._walk(sorts=True))
         if self._kernel.nodes.have_shared_trains():  # NEST keeps their connections among those of neurons.
             is_shared = self._each(lambda link: link.roles[0] == "generator", bool)
-            is_shared &= ~self._kernel.nodes.are_on_every_thread(self._sources)
+            is_shared &= ~self._kernel.nodes.are_on_every_thread(self.sources)
             yield _ranks(plain * ~np.isin(self._models(), self._models()[is_shared]), self._models())
         # A connection is on its target's thread, unless that is a device. 3.10 takes threads in any order.
-        owners = np.where(self._each(lambda link: link.roles[1] == "neuron"), self._targets, self._sources)
+        owners = np.where(self._each(lambda link: link.roles[1] == "neuron"), self.targets, self.sources)
         threads, models = owners % self._kernel.settings.values["local_num_threads"], self._models()
         spread = models[1:][(np.diff(threads) != 0) & (np.diff(models) == 0)]
         yield _ranks(plain * ~np.isin(models, spread), models)
@@ -81,12 +81,12 @@ class Order:
 
     def _made(self) -> NDArray[Any]:
         """In the order of their making, but for the sources of all_to_all."""
-        within = np.where(self._each(lambda link: link.pairing == "all_to_all"), self._targets, self.rows)
+        within = np.where(self._each(lambda link: link.pairing == "all_to_all"), self.targets, self.rows)
         return np.asarray(self._each(lambda link: link.call) << 32 | within)
 
     def _walk(self, sorts: bool) -> list[NDArray[Any]]:
         """The keys by which NEST walks its tables, the weightiest last."""
-        sources, targets, query = self._sources, self._targets, self._query
+        sources, targets, query = self.sources, self.targets, self._query
         joins_neurons = self._each(lambda link: link.joins_neurons, bool)
         from_device = self._each(lambda link: link.roles[0] != "neuron", bool)
         if query.has_sources:

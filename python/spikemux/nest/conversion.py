@@ -13,9 +13,11 @@ from ..plain_values import refuse_units
 from .errors import NESTError, WrongIndex, WrongKey, WrongObject, WrongType, unsupported
 from .parameters import Parameter
 
+SEQUENCES = (list, tuple, range)
+
 
 def is_sequence(value: Any) -> bool:
-    return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
+    return isinstance(value, SEQUENCES) or (isinstance(value, np.ndarray) and value.ndim > 0)
 
 
 def require_plain(value: Any) -> None:
@@ -30,6 +32,8 @@ def require_plain(value: Any) -> None:
 
 def by_position(value: Any) -> Any:
     """Any other container of values, such as a DataFrame's column, as an array or a list."""
+    if type(value) is float or type(value) is np.float64:
+        return value
     require_plain(value)
     if is_sequence(value) or isinstance(value, str | np.ndarray) or not isinstance(value, Collection):
         return value
@@ -82,7 +86,12 @@ def converted(key: str, value: Any, default: Any, is_signed: bool = False) -> An
     if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
         return default
     result = _numbers(key, value, default)
-    if key in RANGES and not is_signed and not np.all(RANGES[key].holds(result)):
+    if (
+        key in RANGES
+        and not is_signed
+        and (holds := RANGES[key].holds(result)) is not True
+        and not np.all(holds)
+    ):
         if np.isnan(result).any():  # It passes NEST's checks.
             raise unsupported(f"nan as {key}")
         raise NESTError(f"{key} must be {RANGES[key].text}, not {value}")
@@ -99,6 +108,8 @@ def single(key: str, value: Any, default: Any) -> Any:
 
 
 def _numbers(key: str, value: Any, default: Any) -> Any:
+    if type(value) is np.float64 and type(default) is float:
+        return float(value)
     is_list = is_sequence(default)
     if type(value) is type(default) and not is_list:
         return value

@@ -78,7 +78,14 @@ class Devices:
             return
         before = {table: self.tables[table] for table in sorted(set(tables.tolist()))}
         for table, old in before.items():
-            self._give(offsets[tables == table], [self._changed(old, values, settings) | line])
+            if not self._is_idle(table, len(offsets), values):
+                self._give(offsets[tables == table], [self._changed(old, values, settings) | line])
+
+    def _is_idle(self, table: int, devices: int, values: Table) -> bool:
+        """A loop may silence each generator in each turn. One that has no table of its own gets one."""
+        if devices > 1 or table == 0 or values.keys() != {"spike_times"} or len(values["spike_times"]) > 0:
+            return False
+        return len(self.tables[table]["spike_times"]) == 0 and np.count_nonzero(self.table_of == table) == 1
 
     def _changed(self, old: Table, changes: Table, settings: Settings) -> Table:
         if "record_to" in old:
@@ -207,6 +214,8 @@ def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) 
 
 def _spike_times(values: Table, settings: Settings, cuts: Sequence[int] = ()) -> NDArray[Any]:
     """At the `cuts`, another generator's times begin."""
+    if len(values["spike_times"]) == 0:
+        return np.empty(0)
     steps = _steps(values["spike_times"], "spike_times", values, settings)
     if values["shift_now_spikes"] and math.isfinite(values["origin"]):
         steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1

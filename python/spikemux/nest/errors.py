@@ -143,7 +143,14 @@ def say(text: str) -> None:
 def script_line() -> str:
     """FILE:LINE of the call that led into this package."""
     frame = inspect.currentframe()
-    own = (PACKAGE, "<frozen", functools.__file__, contextlib.__file__)  # Decorators call from those.
-    while frame is not None and frame.f_code.co_filename.startswith(own):
+    while frame is not None:
+        if name := _scripts_name(frame.f_code.co_filename):
+            return f"{name}:{frame.f_lineno}"
         frame = frame.f_back
-    return "?" if frame is None else f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno}"
+    return "?"
+
+
+@functools.cache
+def _scripts_name(file: str) -> str | None:
+    own = (PACKAGE, "<frozen", functools.__file__, contextlib.__file__)  # Decorators call from those.
+    return None if file.startswith(own) else os.path.basename(file)

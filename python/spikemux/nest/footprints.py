@@ -2,23 +2,27 @@
 
 A call's footprint is all of the model that it can reach. It is taken before and after the call. A new
 `object()` stands for what cannot be compared, and so counts as changed.
+A Patch finds by itself what has changed.
 """
 
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
 from .devices import Devices
 from .neurons import Neurons
+from .new_state import NewState
 from .nodes import Ids, Nodes
+from .patches import Patch
 
 # The script itself applies a recorder's other values to the events.
 METER_KEYS = ("record_from", "interval", "origin", "start", "stop")
 
 
-def of_nodes(nodes: Nodes, ids: Ids, given: Iterable[Any]) -> list[Any]:
-    """Of a `set` with these dicts."""
+def footprint_of_set(nodes: Nodes, ids: Ids, given: list[Any], state: NewState) -> Patch | list[Any]:
+    """With these dicts."""
+    if patch := Patch.before_set(nodes, ids, given, state):
+        return patch
     keys = {key for each in given if hasattr(each, "items") for key, _ in each.items()}
     found: list[Any] = []
     for creation, part in nodes.split(ids):

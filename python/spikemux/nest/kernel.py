@@ -25,12 +25,14 @@ from .links import Link
 from .listing import Listing
 from .live import LiveRun
 from .live_parameters import LiveParameters
+from .memo import Memo
 from .model_writer import ModelWriter
 from .neurons import Neurons
 from .new_state import NewState
 from .nodes import Nodes
 from .options import Options
 from .parameters import Parameter
+from .patches import Patch
 from .pending import on_failure
 from .preparation import Preparation
 from .recorders import Recorders
@@ -57,6 +59,8 @@ class Kernel:
         self.writer = (
             ModelWriter(options.write_model, self.nodes, self.settings) if options.write_model else None
         )
+        self.memo = Memo()
+        self.changes = 0  # The calls so far that may have changed the model.
         self.new_state = NewState()
         self.waves = Waves(self.nodes, self.settings)
         self.follows_calcium = True  # Until the script sets it, or its parameters, after a Simulate.
@@ -272,12 +276,15 @@ def current() -> Kernel:
 @contextmanager
 def changing_model(footprint: Callable[[], object] = object) -> Iterator[None]:
     """Around each call that may do so. One that raises may have done a part. See footprints.py."""
-    run = current().kept_run
+    run = (kernel := current()).kept_run
     before = footprint() if run else None
     try:
         yield
     finally:
-        if run and not are_equal(before, footprint()):
+        kernel.changes += 1
+        if run and isinstance(before, Patch):
+            run.leave_patch(before)
+        elif run and not are_equal(before, footprint()):
             run.leave_changes()
 
 

@@ -102,6 +102,12 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     )
 
 
+def static_weights_of(kernel: Kernel, link: Link) -> NDArray[Any] | None:
+    """Those of all its rows, unless they learn or may be stale."""
+    is_at_hand = type(link) is Link and "weight" in link.values and not link.learns
+    return static_weights.weights_of(kernel, link) if is_at_hand else None
+
+
 @contextmanager
 def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
     """If the block raises, the links are as before. `set_values` changes no value in place."""

@@ -119,8 +119,10 @@ class Link:
         return replace(value.law, draws=draws).file_value()
 
     def column(self, key: str) -> NDArray[Any]:
-        """For a link without a rule."""
-        return np.broadcast_to(self.value(key), len(self.sources))
+        """For a link without a rule. It must not be changed."""
+        value = self.value(key)
+        is_column = type(value) is np.ndarray and value.shape == self.sources.shape
+        return value if is_column else np.broadcast_to(value, len(self.sources))
 
     def weights_now(self, listed: "Link") -> NDArray[Any]:
         """Those of its list, with what the script has set since the first Simulate."""

@@ -35,6 +35,7 @@ from .model_files import ModelFiles, refusals_at_script_lines
 from .nodes import Nodes
 from .options import Options
 from .parting_edit import PartingEdit
+from .patches import Patch
 from .pending import on_trial
 from .recollection import OtherScript, Recollection
 from .scratch import Scratch
@@ -120,8 +121,8 @@ class LiveRun:
         self._keep_spikes_for(document["simulation"]["longest_tau_plus"])
 
         def send(text: str) -> tuple[list[Request], list[bytearray]]:
-            if is_whole:  # By the same text, the program knows that it has these changes already.
-                self._parting_edit.leave(self._settings.step, text)
+            if is_whole:
+                self._parting_edit.before_sending(self._settings.step, text)
             requests = [Request(EDIT, text.encode()), *then] if text else then
             return requests, self._send(requests) if requests else []
 
@@ -184,6 +185,15 @@ class LiveRun:
                     self._retrying(self._catch_up)
         finally:
             parting.leave(step, text)
+
+    def leave_patch(self, patch: Patch) -> None:
+        """The same, in a time that does not grow with the changes before it."""
+        step, parting = self._settings.step, self._parting_edit
+        if not (text := patch.text(parting.arrays_at(step))):
+            return
+        is_in_run = any(each["name"] == patch.population.name for each in self._latest["population"])
+        if not (self._is_in_step and is_in_run and parting.extend(step, text)):
+            self.leave_changes()
 
     def _unsent_changes(self) -> str | None:
         """As an edit. None for a faulty model, which the next change may mend."""

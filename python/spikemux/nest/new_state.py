@@ -25,6 +25,10 @@ class NewState:
         elif (own := self._values.setdefault((population, key), {})) is not None:
             own.update(zip(places.tolist(), np.full(len(places), values).tolist(), strict=True))
 
+    def of_some(self, population: Neurons, key: str, places: list[int]) -> dict[int, float]:
+        own = self._values.get((population, key)) or {}
+        return {place: own[place] for place in places if place in own}
+
     def over(
         self, simulated: NDArray[Any], population: Neurons, key: str, places: NDArray[Any]
     ) -> NDArray[Any]:

@@ -51,7 +51,8 @@ Overrides = tuple[Block | Pairs, ...]  # A later one wins.
 def pairs_with(sources: Ids, targets: Ids, weights: NDArray[Any], chosen: NDArray[np.bool_]) -> Pairs:
     """Of some listed connections, the chosen ones and all others between the same neurons."""
     pairs = targets.astype(np.int64) << 32 | sources
-    rows = np.flatnonzero(np.isin(pairs, pairs[chosen]))
+    wanted = np.sort(pairs[chosen])  # `isin` takes many times as long for a few.
+    rows = np.flatnonzero(wanted.take(wanted.searchsorted(pairs), mode="clip") == pairs)
     rows = rows[np.argsort(pairs[rows], kind="stable")]
     return Pairs(sources[rows], targets[rows], weights[rows], rows)
 

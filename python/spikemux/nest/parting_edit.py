@@ -4,15 +4,18 @@ See src/launch/folder/files/parting_edit.hpp.
 """
 
 import hashlib
+import mmap
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from ..interrupts import uninterrupted
 from .errors import say
 
 MOST_CHANGES = 100  # Each works out all before it, so a longer loop would take quadratic time.
+ONLY_PATCHES = "[order]\n"  # The text before them, if there is no other change.
 
 
 class PartingEdit:
@@ -20,6 +23,8 @@ class PartingEdit:
         self._folder: Path | None = None
         self._step = 0
         self._text: str | None = ""  # None for changes that are not worked out.
+        self._patches: list[str] = []  # They follow the text.
+        self._arrays: set[Any] = set()
         self._changes = 0, 0  # A step, and how many were made at it.
         self._has_warned = False
 
@@ -47,14 +52,41 @@ class PartingEdit:
         return step == self._step and self._text != ""
 
     def leave(self, step: int, text: str | None) -> None:
-        if (step, text) == (self._step, self._text):
+        self._arrays.clear()
+        if (step, text) == (self._step, self._text) and not self._patches:
             return
         with uninterrupted():
+            self._patches.clear()
             if step != self._step and self._text != "":
                 self._text = ""
                 self._write()
-            self._step, self._text = step, text
+            is_new, self._step, self._text = self._text == "", step, text
+            self._write(is_new)
+
+    def before_sending(self, step: int, text: str) -> None:
+        """By the same text, the program knows that it has these changes. Patches alone may act twice."""
+        if not (step == self._step and self._text == ONLY_PATCHES):
+            self.leave(step, text)
+
+    def arrays_at(self, step: int) -> set[Any]:
+        """The parameters that its patches have made arrays."""
+        if step != self._step:
+            self.leave(step, "")
+        return self._arrays
+
+    def extend(self, step: int, patch: str) -> bool:
+        """False if the changes before it are not worked out."""
+        if self._text is None:
+            return False
+        self._patches.append(patch)
+        if self._text == "":
+            self._text = ONLY_PATCHES
+            self._write(is_new=True)
+        elif self._folder is not None and not _append(
+            f"{self._folder}/unsent-changes-{step}", patch.encode()
+        ):
             self._write()
+        return True
 
     @contextmanager
     def being_sent(self) -> Iterator[None]:
@@ -62,7 +94,7 @@ class PartingEdit:
         yield
         self.leave(self._step, "")
 
-    def _write(self) -> None:
+    def _write(self, is_new: bool = False) -> None:
         """A failure does not stop the script, whose next Simulate or end sends the changes anyway."""
         if self._folder is None:
             return
@@ -70,7 +102,9 @@ class PartingEdit:
         try:
             if self._text == "":
                 file.unlink(missing_ok=True)
-            elif not _replace(file, _with_checksum((self._text or "").encode())):
+                return
+            content = _with_checksum("".join([self._text or "", *self._patches]).encode())
+            if not ((is_new and _create(file, content)) or _replace(file, content)):
                 file.write_bytes(b"")  # That needs no room.
         except OSError as error:
             if not self._has_warned:
@@ -80,6 +114,27 @@ class PartingEdit:
 
 def _with_checksum(edit: bytes) -> bytes:
     return edit and f"# sha256 {hashlib.sha256(edit).hexdigest()}\n".encode() + edit
+
+
+def _create(file: Path, content: bytes) -> bool:
+    """Without a draft, which takes several times as long. No signal cuts off the write of a single page."""
+    if len(content) <= mmap.PAGESIZE:
+        with suppress(OSError), open(file, "xb") as opened:
+            return opened.write(content) == len(content)
+    return False
+
+
+def _append(file: str, patch: bytes) -> bool:
+    """An empty file says that changes are lost, and must stay so."""
+    piece = f"#+ sha256 {hashlib.sha256(patch).hexdigest()}\n".encode() + patch
+    try:
+        descriptor = os.open(file, os.O_WRONLY)
+        try:
+            return os.lseek(descriptor, 0, os.SEEK_END) > 0 and os.write(descriptor, piece) == len(piece)
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return False
 
 
 def _replace(file: Path, content: bytes) -> bool:

@@ -69,8 +69,15 @@ def ratio_between(old: NDArray[Any], new: NDArray[Any]) -> Ratio | None:
     sizes = np.abs(old)
     if not sizes.any():
         return None if new.any() else Ratio()
-    largest, smallest = np.argmax(sizes), np.argmin(np.where(sizes > 0, sizes, np.inf))
+    largest = sizes.argmax()
     factor = float(new[largest]) / float(old[largest])
+    with np.errstate(all="ignore"):  # These two spare a loop over single weights the search.
+        misses = np.abs(factor * old - new)
+        if factor == 1 and not misses.any():
+            return Ratio()
+        if 1e-100 < factor < 1e100 and (misses > 1e-9 * np.abs(new) + 1e-100).any():
+            return None
+    smallest = np.argmin(np.where(sizes > 0, sizes, np.inf))
     tried = [Ratio(math.nextafter(factor, towards)) for towards in (factor, 0, math.inf)]
     tried += [Ratio(abs(float(new[at])), float(sizes[at])) for at in (smallest, largest)]
     if factor > 0:

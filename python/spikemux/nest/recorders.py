@@ -6,10 +6,10 @@ in the order of their connection.
 
 import sys
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from itertools import chain
 from typing import Any
 
@@ -26,6 +26,7 @@ from .links import Link
 from .memo import Memo
 from .meters import MeterSection
 from .nodes import Ids, Nodes
+from .pending import on_failure
 from .recording import Events, Recording, in_slices
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
@@ -42,7 +43,7 @@ class Harvest:
     spikes: Window
     samples: Window
     slice_steps: int
-    windows: dict[int, Window]  # By node.
+    windows: Callable[[int], Window]  # By node.
     spike_taps: list[Tap]
 
 
@@ -93,6 +94,8 @@ def _pairs_within(firsts: NDArray[Any], ends: NDArray[Any]) -> tuple[NDArray[Any
 class Recorders:
     def __init__(self, nodes: Nodes, links: list[Link], settings: Settings) -> None:
         self.of_node: dict[int, Recording] = {}
+        self._devices: list[Devices] = []
+        self._writing: list[Recording] = []  # Those that the last Prepare gave files.
         self._nodes = nodes
         self._links = links
         self._settings = settings
@@ -102,13 +105,19 @@ class Recorders:
         ] = []  # With their Runs' steps. Samples are handed on late.
 
     def add(self, devices: Devices) -> None:
+        self._devices.append(devices)
         for node in range(devices.first_node, devices.first_node + devices.size):
             self.of_node[node] = Recording(node, devices, self._nodes, self._settings)
 
+    def _versions(self) -> list[object]:
+        """Each neuron may have a recorder, so a call looks only at those that change or record."""
+        return [each.version for each in self._devices]
+
+    def _window_of(self, node: int) -> Window:
+        return window_of(window(self.of_node[node].values), self._settings)
+
     def harvest(self, spikes: Window, samples: Window, slice_steps: int) -> Harvest:
-        windows = {
-            node: window_of(window(each.values), self._settings) for node, each in self.of_node.items()
-        }
+        windows = self._memo.get("windows", self._versions(), lambda: cache(self._window_of))
         spike_taps, sample_taps = (
             list(taps_of(self._links, role, self._nodes, self._settings))
             for role in ("spike_recorder", "multimeter")
@@ -124,12 +133,15 @@ class Recorders:
         return Harvest(spikes, samples, slice_steps, windows, spike_taps)
 
     def prepare(self, writes_files: bool, earlier: EarlierStart, pending: ExitStack) -> None:
-        for recording in self.of_node.values():
+        due = self._memo.get("to prepare", self._versions(), lambda: list(self.of_node.values()))
+        on_failure(pending, partial(self._memo.forget, "to prepare"))
+        for recording in due:
             recording.prepare(writes_files, earlier, pending)
+        self._writing = due[:] = [each for each in due if each.files]
 
     def write(self, events: dict[int, Events], pending: ExitStack) -> None:
-        for node, recording in self.of_node.items():
-            recording.write(events.get(node), pending)
+        for recording in self._writing:
+            recording.write(events.get(recording.node), pending)
         for files in self._files():
             files.replace_old_text(pending)
 
@@ -138,7 +150,7 @@ class Recorders:
             files.hold(until)
 
     def _files(self) -> list[EventFiles]:
-        return [each.files for each in self.of_node.values() if each.files]
+        return [each.files for each in self._writing if each.files]
 
     def fetch(
         self, harvest: Harvest, record: Arrivals | None, sections: list[MeterSection]
@@ -149,7 +161,7 @@ class Recorders:
             self._neurons_spikes(harvest, record) if record else (), self._generators_spikes(harvest)
         ):
             parts[node].append(events)
-        spikes = {node: _within(harvest.windows[node], _joined(own)) for node, own in parts.items()}
+        spikes = {node: _within(harvest.windows(node), _joined(own)) for node, own in parts.items()}
         for node, own in spikes.items():
             if self.of_node[node].values["record_to"] != "memory":
                 spikes[node] = in_slices(own, own["senders"], harvest.slice_steps)
@@ -214,6 +226,9 @@ class Recorders:
         if has_many:
             order = np.argsort(senders, kind="stable")
             senders, steps = senders[order], steps[order]
+            every = self._memo.get("all spike_recorders", [connected], partial(_as_one, connected))
+            hit = np.unique(every.links[every.look_up(senders)[1]]).tolist()
+            connected = {node: connected[node] for node in hit}
         for node, observed in connected.items():
             rows, places = observed.search(senders) if has_many else observed.look_up(senders)
             events = {"senders": senders[rows], "steps": steps[rows]}
@@ -239,7 +254,7 @@ class Recorders:
                 keys = multimeter_keys(self.of_node[node].values, settings.file_ms(1))
                 interval = settings.steps_in(keys["interval"], "interval")
                 due = (
-                    harvest.windows[node]
+                    harvest.windows(node)
                     .after(max(run.start, harvest.samples.start))
                     .before(min(run.stop, harvest.samples.stop))
                 )
@@ -270,6 +285,12 @@ class Recorders:
             events = _joined(own)
             turns = connected[node].turns[connected[node].nodes.searchsorted(events["senders"])]
             yield node, in_slices(events, turns, harvest.slice_steps)
+
+
+def _as_one(connected: dict[int, Observed]) -> Observed:
+    """With their recorders in place of links."""
+    recorders = np.repeat(list(connected), [len(each.nodes) for each in connected.values()])
+    return Observed(np.concatenate([each.nodes for each in connected.values()]), recorders)
 
 
 def _joined(parts: list[Events]) -> Events:

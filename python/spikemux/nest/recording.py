@@ -29,7 +29,7 @@ class Recording:
 
     def __init__(self, node: int, devices: Devices, nodes: Nodes, settings: Settings) -> None:
         self.count = 0
-        self._node = node
+        self.node = node
         self._devices = devices
         self._nodes = nodes
         self._settings = settings
@@ -42,7 +42,7 @@ class Recording:
 
     @property
     def values(self) -> Table:
-        return self._devices.values_of(self._node)
+        return self._devices.values_of(self.node)
 
     def clear(self) -> None:
         self.count = 0
@@ -84,7 +84,7 @@ class Recording:
         threads = settings["local_num_threads"]
         folder = settings["data_path"] and settings["data_path"].removesuffix("/") + "/"
         stem = f"{folder}{settings['data_prefix']}{values.get(FILE_LABEL) or self._devices.model.name}"
-        stem += f"-{self._node:0{self._id_digits or len(str(self._nodes.size))}}"
+        stem += f"-{self.node:0{self._id_digits or len(str(self._nodes.size))}}"
         return [
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
@@ -104,6 +104,8 @@ class Recording:
 
     def add(self, events: Events, slice_steps: int) -> None:
         """They are in NEST's order, but for spikes that stay in memory."""
+        if len(events["senders"]) == 0 and self._devices.model.rules.role == "spike_recorder":
+            return
         self.count += len(events["senders"])
         if self.values["record_to"] == "memory" and self._devices.model.rules.role == "spike_recorder":
             self._unordered.append((events, slice_steps))
@@ -129,7 +131,7 @@ class Recording:
             self._devices.model.rules.role == "spike_recorder"
             and self._settings.values["local_num_threads"] > 1
         ):
-            senders = np.where(self._nodes.are_on_every_thread(senders), self._node, senders)
+            senders = np.where(self._nodes.are_on_every_thread(senders), self.node, senders)
         return np.asarray(senders % self._settings.values["local_num_threads"])
 
     def _columns(self, events: Events) -> Events:
@@ -153,6 +155,8 @@ class Recording:
 
 
 def in_slices(events: Events, turns: NDArray[Any], slice_steps: int) -> Events:
+    if len(turns) < 2:
+        return events
     starts = (events["steps"].astype(np.int64) - 1) // slice_steps * slice_steps
     # By slice, turn and step. One key sorts faster than three, and steps are below 2^31.
     keys = (

@@ -21,11 +21,14 @@ MOST_SET_ONE_BY_ONE = 1_000_000  # Of one link. Every process reads them as text
 
 
 def weights_of(kernel: Kernel, link: Link) -> NDArray[Any]:
+    """The last link's are kept, since a loop may read them one by one. So they must not be changed."""
     if isinstance(link, Snapshot):
         link.scaling, link.overrides = link.whole.scaling, link.whole.overrides
     if link.learns and link.joins_neurons and kernel.passed_step > 0:
         kernel.require_results()
-    return link.weights_now(kernel.listing.listed(link))
+    listed = kernel.listing.listed_for_bounds(link)
+    inputs = link, listed, listed.sources, listed.value("weight"), link.scaling, link.overrides
+    return kernel.memo.get("weights", inputs, lambda: link.weights_now(kernel.listing.listed(link)))
 
 
 def set_all(kernel: Kernel, link: Link, weight: float) -> None:
@@ -48,15 +51,16 @@ def set_between(kernel: Kernel, link: Link, sources: Ids, targets: Ids, weight: 
 
 def set_rows(kernel: Kernel, link: Link, rows: Any, weights: Any) -> None:
     """As few as possible are listed: the rest keep their factor, or get a new one."""
-    listed, new = kernel.listing.listed(link), np.array(weights_of(kernel, link))
+    new, listed = np.array(weights_of(kernel, link)), kernel.listing.listed_for_bounds(link)
     if isinstance(weights, Parameter):
         weights = weights.draw(kernel.settings.rng, len(new[rows]))
     new[rows] = weights
     is_plain = np.ones(len(new), bool)
     for each in link.overrides:
         is_plain[each.among(listed.sources, listed.targets)] = False
-    if not _scale(kernel, link, listed.column("weight"), new, slice(None)) and link.overrides:
-        _scale(kernel, link, listed.column("weight"), new, is_plain)
+    old = listed.column("weight")
+    if not _scale(kernel, link, old, new, slice(None)) and link.overrides:
+        _scale(kernel, link, old, new, is_plain)
     link.overrides = ()
     if not (differs := new != link.weights_now(listed)).any():
         return

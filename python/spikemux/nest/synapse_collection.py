@@ -77,6 +77,7 @@ class Found:
         # Those that learn come from the simulation, which may end before the script looks at them.
         self.asked = [each for each in asked if not each.link.learns or each.parts]
         self._query = query
+        self._read_last: tuple[int, int, NDArray[Any] | None] = 0, -1, None  # See `of_one`.
 
     @property
     def living_kernel(self) -> Kernel:
@@ -109,6 +110,30 @@ class Found:
     def is_read(self) -> NDArray[np.bool_]:
         """The positions of which the script knows what stands there."""
         return np.zeros(len(self.order.rows), bool)
+
+    def of_one(self, position: int, keys: Any) -> dict[str, Any] | None:
+        """For loops over single connections, which NumPy would slow down. None unless all are at hand."""
+        if type(keys) is not list:
+            return None
+        kernel, order, values = self.living_kernel, self.order, {}
+        for key in keys:
+            if key == "source" or key == "target":
+                values[key] = (order.sources if key == "source" else order.targets).item(position)
+                continue
+            if key != "weight":
+                return None
+            part = order.parts.item(position)
+            if self._read_last[:2] != (part, kernel.changes):
+                self._read_last = (
+                    part,
+                    kernel.changes,
+                    link_status.static_weights_of(kernel, self.parts[part][0]),
+                )
+            if (weights := self._read_last[2]) is None:
+                return None
+            values[key] = weights.item(order.rows.item(position))
+        self.is_read[position] = True
+        return values
 
     def require_known(self, positions: NDArray[Any], labels: NDArray[Any]) -> None:
         """Before these positions get values, which are equal where their labels are."""
@@ -156,6 +181,9 @@ class SynapseCollection:
     def _by_part(self) -> Iterator[tuple[Link, NDArray[Any], NDArray[Any]]]:
         """Each link, with its connections' positions here and their rows."""
         parts, rows = self._found.order.parts[self._positions], self._found.order.rows[self._positions]
+        if len(parts) == 1:
+            yield self._found.parts[parts[0]][0], np.zeros(1, int), rows
+            return
         order = np.argsort(parts, kind="stable")
         numbers, firsts = np.unique(parts[order], return_index=True)
         for number, positions in zip(numbers, np.split(order, firsts[1:]), strict=False):
@@ -182,7 +210,10 @@ class SynapseCollection:
         return found
 
     def __iter__(self) -> Iterator[SynapseCollection]:
-        return (SynapseCollection(self._found, position) for position in self._positions[:, None])
+        for position in self._positions[:, None]:  # The constructor is an entry, which takes as long again.
+            one = object.__new__(SynapseCollection)
+            one.__dict__.update(_found=self._found, _chosen=position, print_full=False)
+            yield one
 
     def __getitem__(self, key: int | slice) -> SynapseCollection:
         size = len(self._found.order.rows if self._chosen is None else self._chosen)
@@ -257,6 +288,10 @@ class SynapseCollection:
         return iter(self._read(["target"])["target"])
 
     def get(self, keys: Any = None, output: str = "") -> Any:
+        if self._chosen is not None and len(self._chosen) == 1 and not output:
+            values = self._found.of_one(self._chosen.item(), [keys] if type(keys) is str else keys)
+            if values:
+                return values[keys] if type(keys) is str else values
         if len(self) == 0:
             return as_output({}, False, output, list, list) if keys is None or output in OUTPUTS else ()
         if isinstance(keys, str) and len(self) > 1 and keys not in self._keys():

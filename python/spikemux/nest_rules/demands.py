@@ -6,7 +6,7 @@ These are not the program's checks. It sees only the values at a Simulate, and t
 import sys
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
@@ -107,10 +107,16 @@ def broken_demands(
     model: str, keys: frozenset[str], given: Collection[str], value_of: Callable[[str], Any]
 ) -> Iterator[str]:
     """Of a built-in model with these keys. `value_of` gives None for values that are yet to be drawn."""
-    for demand in _demands_of(model, keys):
-        if any(key in given for key in ([demand.only_if_given] if demand.only_if_given else demand.keys)):
-            values = [value_of(key) for key in demand.keys]
-            if all(each is not None for each in values) and np.any(
-                demand.is_broken(*map(np.asarray, values))
-            ):
-                yield demand.text
+    for demand in _demands_on(model, keys, frozenset(given)):
+        values = [value_of(key) for key in demand.keys]
+        if all(each is not None for each in values) and np.any(demand.is_broken(*map(np.asarray, values))):
+            yield demand.text
+
+
+@lru_cache(1024)
+def _demands_on(model: str, keys: frozenset[str], given: frozenset[str]) -> list[Demand]:
+    return [
+        demand
+        for demand in _demands_of(model, keys)
+        if not given.isdisjoint([demand.only_if_given] if demand.only_if_given else demand.keys)
+    ]

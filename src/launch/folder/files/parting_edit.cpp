@@ -27,10 +27,18 @@ std::string with_checksum(std::string_view edit) {
   return fmt::format("# sha256 {:02x}\n{}", fmt::join(hash, ""), edit);
 }
 
-std::string_view without_checksum(std::string_view text) {
-  if (!text.starts_with('#')) return text;
-  const std::string_view edit = text.substr(text.find('\n') + 1);
-  return with_checksum(edit) == text ? edit : std::string_view();
+/// Empty if any piece is damaged. Those that a script has added begin with "#+" in place of "#".
+std::string without_checksums(std::string_view text) {
+  if (!text.starts_with('#')) return std::string(text);
+  std::string edit;
+  for (std::size_t mark = 1; !text.empty(); mark = 2) {
+    const std::string_view piece = text.substr(0, std::min(text.find("\n#+ "), text.size() - 1) + 1);
+    const std::string_view own = piece.substr(piece.find('\n') + 1);
+    if (own.empty() || with_checksum(own).substr(1) != piece.substr(mark)) return {};
+    edit += own;
+    text.remove_prefix(piece.size());
+  }
+  return edit;
 }
 
 std::string describe_lack(const Path& folder) {
@@ -42,7 +50,8 @@ std::string describe_lack(const Path& folder) {
 std::optional<Bytes> read_parting_edit(const Path& folder, Step step) {
   const std::optional<std::string> text = read_file(file_of(folder, step));
   if (!text) return {};
-  const ByteView bytes = text_bytes(without_checksum(*text));
+  const std::string edit = without_checksums(*text);
+  const ByteView bytes = text_bytes(edit);
   return Bytes(bytes.begin(), bytes.end());
 }
 

@@ -2,7 +2,8 @@
 //
 // A script sends most changes only with its next advance, and this file outlives it. An empty one says only
 // that there were changes. It is the log's last part, so whoever copies the end of a log copies it first.
-// A first line has the checksum of the rest, except up to 0.8.1. A damaged file counts as an empty one.
+// Each piece's first line has the checksum of its rest, except up to 0.8.1. A damaged file counts as an empty
+// one.
 #pragma once
 
 #include "simulator/changes/change_log.hpp"
