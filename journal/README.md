@@ -120,6 +120,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [statuses-with-true-values](statuses-with-true-values.md) | A status holds only values that are true, and no stand-ins. | |
 | [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
 | [scripts-that-go-on](scripts-that-go-on.md) | A script that is started again gets its earlier answers from the kept run, and then goes on live. | |
+| [cheap-calls](cheap-calls.md) | Loops over single connections, neurons and recorders do not pay for all of them in each call. | |
 | [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
 | [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
 | [one-script-many-machines](one-script-many-machines.md) | Only the first machine runs the script, and the others serve it. | |

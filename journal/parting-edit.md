@@ -20,6 +20,14 @@ A count was chosen over a share of the elapsed time, so that what a killed scrip
 The file is also emptied if the model is faulty for the moment, or if the text finds no room. While a file of the log's last step is not in the log, which includes an edit that the program has refused, `resume` and `branch` refuse to go beyond that step.
 If not even an empty file can be made, the script says so and goes on.
 
+## Patches
+
+A `set` of some neurons' numbers is a sum of small edits after all: `[[values]]` and `[[state]]` act in their order, and draw nothing. So such a call appends its own sections to the file, with their own checksum, and is not counted.
+A loop of any length then loses nothing, and [40 `set`s in a turn](cheap-calls.md) take 6 ms in place of 95. A killed script's log has the same effect as that of one that ended well, but no longer the same bytes.
+
+A file of patches alone may act twice, so a `Simulate` need not replace it by the text that it sends. A first text of at most one page is written without a draft, since a rename and the removal of an allocated file took 0.6 ms.
+Earlier releases take a file with patches for a damaged one, and so refuse to go on.
+
 ## What counts as a change
 
 At first every call counted, so a loop that only cleared recorders [marked a whole run](bugs/852-clearing-recorders-marks-a-run.md). Now a call gives its *footprint*: the part of the model that it can reach, such as the given parameters of its own nodes.

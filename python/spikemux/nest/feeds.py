@@ -36,10 +36,9 @@ class Reach:
         ids = link.targets[rows] + np.int32(population.first_id - population.first_node)
         weight, delay = (link.file_value(key) for key in ("weight", "delay"))
         self.first_id = int(ids[0])
-        self.lineage = link, int(rows[0])
         self.table: Table = {"receptor_type": receptor, "target": population.name}
         self.table |= target_keys(ids, weight, delay, rows, population.first_id, population.size)
-        self.text = link, content([self.table | {"rows": rows}])  # Equal for those that say the same.
+        self.text = content([self.table | {"rows": rows}])
         self.longest_delay = (
             MOST_DELAY_STEPS
             if isinstance(delay, Mapping)
@@ -53,21 +52,14 @@ class Reach:
 class Feed:
     """A reach whose generators are equal."""
 
-    __slots__ = ("keys", "name", "reach", "values", "window")
+    __slots__ = ("keys", "name", "reach", "text", "values", "window")
 
     def __init__(self, reach: Reach, name: str, values: Table, keys: Table, window: Window) -> None:
         self.reach, self.name, self.window = reach, name, window
         self.values = values  # As the script has them.
         self.keys = keys  # What the generators send, and when.
-
-    def sends_as(self, other: "Feed") -> bool:
-        """For two of one reach."""
-        if self.name != other.name or len(self.keys) != len(other.keys):
-            return False
-        for own, theirs in zip(self.keys.values(), other.keys.values(), strict=True):
-            if own.tobytes() != theirs.tobytes() if type(own) is np.ndarray else own != theirs:
-                return False
-        return True
+        sent = [each.tobytes() if type(each) is np.ndarray else each for each in keys.values()]
+        self.text: Hashable = (reach.link, reach.text, name, *sent)  # Equal for those that say the same.
 
 
 class LinkFeeds:

@@ -4,6 +4,7 @@ The program treats a stimulus as if it had always been there, but in NEST what a
 So a changed generator's old section stops at the change, and a new one starts there.
 """
 
+from collections import Counter
 from collections.abc import Hashable, Iterator
 from copy import copy
 from dataclasses import dataclass
@@ -43,6 +44,10 @@ class Section:
     is_held: bool = False  # It only goes on with a generator's last draw.
     name: str = ""
     stream: int | None = None  # In place of `draws`, in case that a user lets it draw.
+
+    def lineage(self) -> Hashable:
+        """Equal for those that follow each other as their generators change, and begin with the same one."""
+        return self.reach.link, int(self.reach.rows[0]), self.is_held
 
     def table(self, window: Window, settings: Settings) -> Table:
         head = {COMMENT: f"{self.feed.values['line']}, {self.reach.link.line}"}
@@ -135,9 +140,8 @@ class Stimuli:
     def _as_known(self, feeds: list[Feed]) -> list[Feed]:
         """An open feed stands for any that says the same."""
         given = set(feeds)
-        replaced = {feed.reach.text: feed for feed in self._open if feed not in given}
-        olds = (None if feed in self._open else replaced.get(feed.reach.text) for feed in feeds)
-        return [old if old and old.sends_as(feed) else feed for feed, old in zip(feeds, olds, strict=True)]
+        replaced = {feed.text: feed for feed in self._open if feed not in given}
+        return [feed if feed in self._open else replaced.get(feed.text, feed) for feed in feeds]
 
     def _next_step(self, model: str) -> int:
         return self._settings.step and self._settings.step + LAGS[model]
@@ -189,14 +193,11 @@ class Stimuli:
 
     def _give_names(self, sections: list[Section]) -> None:
         """A section takes the name of the one that it follows, so a name stays with its generator."""
-        seen: dict[Hashable, int] = {}  # Noise may have several sections in a row.
-        names = self._names
+        seen: Counter[Hashable] = Counter()  # Noise may have several sections in a row.
         for section in sections:
-            lineage = section.reach.lineage, section.is_held
-            seen[lineage] = nth = seen.get(lineage, 0) + 1
-            if (name := names.get((lineage, nth))) is None:
-                name = names[lineage, nth] = f"{section.feed.name}_{len(names) + 1}"
-            section.name = name
+            seen[lineage := section.lineage()] += 1
+            new = f"{section.feed.name}_{len(self._names) + 1}"
+            section.name = self._names.setdefault((lineage, seen[lineage]), new)
 
     def _give_draws(self, sections: list[Section]) -> None:
         """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
