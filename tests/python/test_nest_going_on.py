@@ -180,9 +180,8 @@ def test_a_closed_loop_on_several_machines_goes_on(out, whole, tmp_path, monkeyp
     with Machines(tmp_path, LOOP, 3, *options) as machines:
         assert machines.ends()[0][0] == -signal.SIGTERM
     monkeypatch.delenv("ENDS")
-    with Machines(
-        tmp_path, LOOP.replace("    trial(", "    turn == 6 and rest()\n    trial("), 3, *options
-    ) as machines, machines.resting():
+    resting = LOOP.replace("    trial(", "    turn == 6 and rest()\n    trial(")
+    with Machines(tmp_path, resting, 3, *options) as machines, machines.resting():
         for index in range(3):
             machines.signal(index, signal.SIGSTOP)
         for index in range(3):
