@@ -49,6 +49,10 @@ class Placement {
   static Placement custom(std::uint64_t sources, Rank processes,
                           const std::function<Rank(SourceId)>& rank_of);
 
+  /// With more sources, among which the turns go on. All earlier ones stay where they are. It may also take
+  /// back those that it has added.
+  Placement with_sources(std::uint64_t sources) const;
+
   std::uint64_t sources() const { return sources_; }
   Rank processes() const { return processes_; }
   /// 1 unless it was made by blocks() or of_shards().

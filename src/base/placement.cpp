@@ -64,7 +64,10 @@ std::vector<std::uint16_t> turns_by(std::span<const double> shares) {
 /// Consecutive ranks, and the consecutive blocks that they take turns at. An index counts one rank's blocks.
 struct Placement::Group {
   /// With equal shares: the member that begins a round, and a member's place in it.
-  Rank first_in(std::uint32_t round) const { return static_cast<Rank>(round * drift >> 32); }
+  /// The rounds that with_sources() has added all begin with the last.
+  Rank first_in(std::uint32_t round) const {
+    return static_cast<Rank>(std::min<std::uint64_t>(round * drift >> 32, ranks - 1));
+  }
   Rank turn_in(std::uint32_t round, Rank member) const {
     const Rank after_first = member - first_in(round);
     return std::min(after_first, after_first + ranks);  // whichever has not wrapped around
@@ -110,6 +113,7 @@ struct Placement::Group {
 struct Placement::Groups {
   std::vector<Group> each;
   std::deque<detail::Turns> turns;
+  std::shared_ptr<const Groups> lender;  ///< Has the turns, after with_sources().
 };
 
 Placement Placement::round_robin(std::uint64_t sources, Rank processes) {
@@ -173,6 +177,21 @@ Placement Placement::custom(std::uint64_t sources, Rank processes,
     ranks[source] = static_cast<std::uint16_t>(rank);
   }
   if (sources > 0) placement.deal_by(std::move(ranks));
+  return placement;
+}
+
+Placement Placement::with_sources(std::uint64_t sources) const {
+  if (sources == sources_) return *this;
+  Placement placement = blocks(sources, processes_, block_size_);
+  placement.group_count_ = group_count_;
+  placement.groups_ = nullptr;
+  if (!groups_) return placement;
+  if (placement.blocks_ < groups_->each.back().first_block)
+    throw UsageError(fmt::format("a placement of {} sources cannot shrink to {}", sources_, sources));
+  auto groups =
+      std::make_shared<Groups>(Groups{groups_->each, {}, groups_->lender ? groups_->lender : groups_});
+  groups->each.back().end_block = placement.blocks_;
+  placement.groups_ = std::move(groups);
   return placement;
 }
 

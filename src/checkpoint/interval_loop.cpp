@@ -390,7 +390,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   checkpoint_time_ = scheduler_.now();
   if (form_ == Form::whole) {
     ask_for_room({}, simulation_.state_bytes(), 0);
-    job.part = begin_part(context_, step_);
+    job.part = begin_part(context_, step_, {}, {}, StateKind::checkpoint, simulation_.growing_sources());
     simulation_.save(*job.part);
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
   } else {

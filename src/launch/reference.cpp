@@ -69,6 +69,7 @@ Report reference_report(const Job& job, StatusFile& status) {
   result.totals[sim::total_delivery_digest] = reference.delivery_digest;
   result.totals[sim::total_unaudited_steps] = audit ? 0 : 1;
   Report report = common_report(job.model, result, reference.synapses, reference.build);
+  report["neurons"] = reference.neurons;
   if (reference.weights_digest) report["weights_digest"] = hex(*reference.weights_digest);
   report["memory_bytes"] = {{"peak_rss", peak_rss_bytes()}};
   return report;

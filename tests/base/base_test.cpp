@@ -79,6 +79,26 @@ TEST(Placement, IndexesEachRanksSourcesInOrder) {
   }
 }
 
+TEST(Placement, MoreSourcesLeaveTheEarlierOnesWhereTheyAre) {
+  const std::vector shares{1.0, 3.0, 0.001, 1.0, 2.0};
+  for (const Placement& first :
+       {Placement::round_robin(23, 5), Placement::custom(23, 5, [](SourceId s) { return s * s % 5; }),
+        Placement::weighted(23, shares), Placement::blocks(23, 5, 100), Placement::blocks(2346, 5, 7, 2),
+        Placement::blocks(2345, shares, 7, 3), Placement::of_shards(234, 5, 7, std::vector<Rank>{4, 0, 2})}) {
+    const Placement grown = first.with_sources(first.sources() + 5).with_sources(first.sources() + 1000);
+    std::vector<std::uint32_t> seen(5);
+    for (SourceId source = 0; source < grown.sources(); ++source) {
+      const Rank rank = grown.rank_of(source);
+      EXPECT_EQ(first.rank_of(source), rank);  // A recovery asks the first one, also beyond its sources.
+      EXPECT_EQ(grown.index_of(source), seen[rank]);
+      EXPECT_EQ(grown.source_at(rank, seen[rank]++), source);
+    }
+    for (Rank rank = 0; rank < 5; ++rank) EXPECT_EQ(grown.count_on(rank), seen[rank]);
+    EXPECT_NE(grown.digest(), first.digest());
+    EXPECT_EQ(grown.with_sources(first.sources()).digest(), first.digest());
+  }
+}
+
 TEST(Placement, WeightedGivesEachRankItsShareOfAnyStretch) {
   const std::vector shares{0.5, 1.0, 2.5};
   for (const std::uint64_t sources : {40, 1000, 123'457}) {

@@ -1,4 +1,4 @@
-"""Seeded PyNEST scripts that connect and disconnect between their Simulates.
+"""Seeded PyNEST scripts that create, connect, tune and disconnect between their Simulates.
 
 Unless they are `noisy` they draw nothing, so NEST gives the same. With NEST's own Python, this file prints
 tests/data/rewiring_in_nest.json, for as many seeds as its argument says.
@@ -18,12 +18,17 @@ RULES = {
     "stdp_triplet_synapse": {"Aplus": 0.5, "Aminus": 0.7},
     "vogels_sprekeler_synapse": {"eta": 0.5, "Wmax": 90.0},
 }
+TUNED = {
+    "tsodyks2_synapse": {"U": (0.1, 0.9), "tau_rec": (10, 80)},
+    "stdp_synapse": {"lambda": (0, 0.1), "alpha": (0.5, 2), "Wmax": (60, 200), "tau_plus": (5, 20)},
+    "stdp_triplet_synapse": {"Aplus": (0, 0.6)},
+}
 
 
 class Script:
     def __init__(self, nest, seed, noisy=False):
         self.nest, self.draw, self.noisy = nest, random.Random(seed), noisy
-        self.readings = []
+        self.readings, self.meters, self.parrots = [], [], []
         nest.verbosity = nest.VerbosityLevel.ERROR
         nest.set(local_num_threads=self.pick(1, 2), use_compressed_spikes=self.pick(True, True, False))
         self.shortest = self.pick(0.1, 0.5, 1.0, 1.5)
@@ -37,7 +42,7 @@ class Script:
         self.neurons += self.population(5)
         self.learning_delay = self.shortest + self.pick(0, 2.0)
         self.rules = [each for each in RULES if "triplet" not in each]
-        self.copies = 0
+        self.rule_of = {each: each for each in RULES}
         if self.pick(True, False, False):
             self.rules.append("stdp_triplet_synapse")
             self.connect("stdp_triplet_synapse")
@@ -54,9 +59,9 @@ class Script:
         first = self.draw.randrange(len(self.neurons) - size + 1)
         return self.neurons[first : first + size]
 
-    def population(self, size):
+    def population(self, size, model=None):
         neurons = self.nest.Create(
-            self.model, size, {"I_e": [self.draw.uniform(400, 1100) for _ in range(size)]}
+            model or self.model, size, {"I_e": [self.draw.uniform(400, 1100) for _ in range(size)]}
         )
         self.nest.Connect(neurons, self.recorder)
         return neurons
@@ -70,8 +75,8 @@ class Script:
             "delay": self.learning_delay if learns else self.shortest + self.pick(0, 0.3, 3.0),
         }
         if self.pick(True, False, False):
-            self.copies += 1
-            values["synapse_model"] = f"copy_{self.copies}"
+            values["synapse_model"] = f"copy_{len(self.rule_of)}"
+            self.rule_of[values["synapse_model"]] = rule
             self.nest.CopyModel(rule, values["synapse_model"])
         sources, form = self.some(), self.pick("all_to_all", "all_to_all", "one_to_one", "arrays")
         if self.noisy and form == "all_to_all":
@@ -110,9 +115,47 @@ class Script:
                 *(self.nest.NodeCollection([each]) for each in (source, target)), syn_spec=model
             )
 
+    def create(self):
+        """With devices of their own."""
+        nest, others = self.nest, ["iaf_cond_exp", "aeif_cond_alpha", "iaf_psc_delta"] * self.noisy
+        new = self.population(self.pick(1, 4), self.pick("iaf_psc_exp", "iaf_psc_alpha", *others))
+        new[0].V_m = -58.0
+        if self.noisy:
+            new.V_m = nest.random.uniform(-70, -56)
+            nest.Connect(nest.Create("poisson_generator", params={"rate": 2000.0}), new)
+        self.meters.append(nest.Create("voltmeter", params={"interval": 0.5}))
+        nest.Connect(self.meters[-1], new)
+        self.neurons += new
+        self.readings += [new[0].t_spike, self.neurons[0].t_spike]
+
     def set_weights(self):
         if len(found := self.found()) > 0:
             found.set(weight=self.pick(4.0, 16.0))
+
+    def tune(self):
+        """One parameter of some connections, to one value or to one for each pair."""
+        models = [each for each, rule in self.rule_of.items() if rule in TUNED]
+        for model in self.draw.sample(models, 2):
+            found = self.nest.GetConnections(self.pick(self.neurons, self.some()), self.neurons, model)
+            key, (low, high) = self.pick(*TUNED[self.rule_of[model]].items())
+            share = self.pick(0.0, 0.3, 1.0)
+            if self.pick(True, False) and len(found) > 1:
+                share = (np.dot([7, 17], [found.source, found.target]) + 10 * share) % 31 / 30
+            if len(found) > 0:
+                found.set({key: np.asarray(low + (high - low) * share, float).tolist()})
+                self.readings.append(
+                    sum(column(self.nest.GetConnections(self.neurons, self.neurons, model), key))
+                )
+
+    def pair(self):
+        """Learning onto a new parrot's port 1, which repeats only what a generator sends."""
+        nest, parrot = self.nest, self.nest.Create("parrot_neuron")
+        times = [round(nest.biological_time + each, 1) for each in (0.1, 4.0, 11.0, 12.0)]
+        nest.Connect(nest.Create("spike_generator", params={"spike_times": times}), parrot)
+        values = {"synapse_model": "stdp_synapse", "delay": self.learning_delay, "receptor_type": 1}
+        nest.Connect(self.neurons[:3], parrot, syn_spec=values | RULES["stdp_synapse"])
+        nest.Connect(parrot, self.recorder)
+        self.parrots.append(parrot)
 
     def set_lambda(self):
         self.nest.SetDefaults("stdp_pl_synapse_hom", {"lambda": self.pick(0.0, 0.02, 0.1)})
@@ -137,9 +180,12 @@ class Script:
     def actions(self):
         return [
             *3 * [self.connect],
+            *2 * [self.create],
             self.disconnect_found,
             self.disconnect_pairs,
             self.set_weights,
+            *3 * [self.tune],
+            self.pair,
             self.set_lambda,
             self.drive,
             self.read,
@@ -148,7 +194,7 @@ class Script:
     def play(self, between=lambda: None):
         for _ in range(6):
             self.nest.Simulate(self.pick(3.0, 12.0, 15.0, 17.3, 30.0))
-            for _ in range(self.pick(1, 2, 4)):
+            for _ in range(self.pick(1, 3, 5)):
                 between()
                 self.pick(*self.actions())()
             if self.pick(True, False, False, False):  # It may end before the new connections act.
@@ -157,6 +203,11 @@ class Script:
             between()
         self.nest.Simulate(30.0)
         self.read(self.nest.GetConnections(self.neurons, self.neurons))
+        for parrot in self.parrots:
+            self.read(self.nest.GetConnections(self.neurons, parrot))
+        for meter in self.meters:
+            self.readings += [meter.n_events, np.sum(meter.events["V_m"])]
+        self.readings += [sum(self.neurons.t_spike), 1000 * sum(self.neurons.Ca)]
         events = self.recorder.events
         steps = np.rint(events["times"] * 10).astype(int)
         return {

@@ -185,7 +185,7 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(nest.Create('multimeter', {'record_from': ['g_ex']}), a)", "recording g_ex"),
         ("nest.set(tics_per_ms=2000)", "tics_per_ms"),
         ("nest.TripartiteConnect", "nest.TripartiteConnect"),
-        ("nest.Simulate(1), nest.Create('iaf_psc_exp')", "new neurons after Simulate"),
+        ("nest.Simulate(1), nest.Create('volume_transmitter')", "volume_transmitter after Simulate"),
         ("nest.Connect(a, a), nest.Simulate(1), nest.Connect(a, a, None, 'stdp_nn_symm_synapse')", "nn_symm"),
         ("nest.Simulate(1), nest.set(biological_time=0)", "biological_time"),
         ("nest.Connect(a, a), nest.Simulate(1), nest.GetConnections().set(delay=2)", "a new delay"),

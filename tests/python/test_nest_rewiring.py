@@ -1,4 +1,4 @@
-"""Connect and Disconnect between a script's Simulates."""
+"""Create, Connect and Disconnect between a script's Simulates."""
 
 import contextlib
 import itertools
@@ -18,6 +18,8 @@ from live_scripts import (  # noqa: F401
     start,
 )
 from rewiring_scripts import Script
+from script_commands import run_text
+from script_machines import EVICTING, KILLED, NETWORK, SERVED, Machines, alone
 from spikemux.nest import kernel, server
 from spikemux.nest.options import Options
 from spikemux.program import call
@@ -102,6 +104,96 @@ def test_resume_branch_and_the_reference_follow_the_log(seed, tmp_path):
     assert spikemux.compare(run.folder, branch.folder)
     projections = (branch.folder / "model" / "model.toml").read_text().count("[[projection]]")
     assert all_weights(branch, projections) == all_weights(run, projections)
+
+
+GROWING = (
+    NETWORK
+    + """
+for turn in range(3):
+    trial()
+    if os.environ.get("ENDS") == str(turn):
+        os.kill(os.getpid(), 9)
+    new = nest.Create("iaf_psc_exp", 300, {"I_e": nest.random.uniform(400, 700)})
+    nest.Connect(new, neurons + new, {"rule": "fixed_indegree", "indegree": 9}, {"weight": 30.0})
+    nest.Connect(neurons, new, {"rule": "fixed_indegree", "indegree": 3}, {"synapse_model": "stdp_synapse"})
+    nest.Connect(new, recorder)
+    nest.Disconnect(nest.GetConnections(new[:100], new))
+    trial()
+    if turn == 1:
+        rest()
+    print(sum(nest.GetConnections(neurons, new).weight), sum(new.t_spike))
+"""
+)
+
+
+@pytest.mark.parametrize("saving", ["10", "50", "never"])
+def test_a_grown_network_goes_on_without_a_machine(saving, tmp_path):
+    """Its last checkpoint has all neurons, or only some, or there is none."""
+    with Machines(tmp_path, GROWING, 3, *EVICTING, "--out", "kept", "--checkpoint-every", saving) as machines:
+        with machines.resting():
+            machines.lose(1)
+        assert machines.ends() == [alone(GROWING, tmp_path), KILLED, SERVED]
+    [run] = (machines.folders[0] / "kept").iterdir()
+    assert_equals_reference(run)
+
+
+def test_a_killed_script_goes_on_with_its_grown_network(tmp_path, monkeypatch):
+    options = ("--out", "kept", "--checkpoint-every", "10", "--threads", "1")
+    monkeypatch.setenv("ENDS", "2")
+    assert run_text(GROWING, *options, folder=tmp_path).returncode == KILLED[0]
+    monkeypatch.delenv("ENDS")
+    result = run_text(GROWING, *options, "--processes", "2", folder=tmp_path)
+    assert (result.returncode, result.stdout) == alone(GROWING, tmp_path)
+    [run] = (tmp_path / "kept").iterdir()
+    assert_equals_reference(run)
+
+
+def test_large_and_spatial_additions_give_the_same_on_all_layouts(tmp_path):
+    def spikes(name, **options):
+        start(tmp_path / name, **options)
+        recorder, rule = nest.Create("spike_recorder"), {"rule": "fixed_indegree", "indegree": 10}
+        neurons = nest.Create("iaf_psc_exp", 3000, {"I_e": nest.random.uniform(400, 900)})
+        nest.Connect(neurons, neurons, rule, LEARNING)
+        nest.Simulate(15)
+        places = nest.spatial.free(nest.random.uniform(), extent=[1.1, 1.1])
+        sheet = nest.Create("iaf_psc_alpha", 9000, {"I_e": nest.random.uniform(400, 900)}, places)
+        ported = nest.Create("iaf_psc_exp_multisynapse", 50, {"tau_syn": [1.0, 4.0], "I_e": 600.0})
+        near = {"rule": "pairwise_bernoulli", "p": 0.5, "mask": {"circular": {"radius": 0.02}}}
+        nest.Connect(sheet, sheet, near, LEARNING)
+        nest.Connect(neurons, ported, rule, LEARNING | {"receptor_type": 2})
+        nest.Connect(sheet, neurons, rule, {"weight": -20.0})
+        for each in (neurons, sheet, ported):
+            nest.Connect(each, recorder)
+        nest.Simulate(15)
+        nest.Disconnect(nest.GetConnections(neurons[:2000], neurons[1000:]))
+        nest.Simulate(15)
+        return last_run(tmp_path / name)
+
+    runs = [spikes("plain"), spikes("blocks", processes=3, threads=2, sharing="by-block")]
+    assert spikemux.compare(*(each.folder for each in runs))
+    assert_equals_reference(runs[1].folder)
+    assert spikemux.compare(
+        *(
+            spikemux.branch(each, each.folder.with_name("branch"), duration=60, progress=False).folder
+            for each in runs
+        )
+    )
+    spikemux.resume(runs[0], duration=60, processes=2, progress=False)
+    assert spikemux.compare(runs[0].folder, runs[0].folder.with_name("branch"))
+
+
+def test_the_readers_know_later_neurons(tmp_path):
+    neurons, recorder = firing(out=tmp_path), nest.Create("spike_recorder")
+    nest.Connect(neurons, recorder)
+    nest.Simulate(600)
+    nest.Connect(nest.Create("iaf_psc_alpha", 3, {"I_e": 500.0}), recorder)
+    nest.Simulate(1000)
+    senders, run = recorder.events["senders"], last_run(tmp_path)
+    assert sorted(run.spikes().ids) == sorted(senders)
+    assert run.report()["neurons"] == 7
+    assert run.stats("iaf_psc_alpha_1", 600)[0]["rate_hz"] == pytest.approx(np.sum(senders > 5) / 3)
+    assert "iaf_psc_alpha_1" in call("status", run.folder)
+    call("plot", run.folder, "--output", tmp_path / "plot.svg")
 
 
 def test_a_kept_run_lists_the_connections_that_the_script_has_left(tmp_path):
@@ -197,6 +289,7 @@ def test_a_weight_recorder_sees_later_connections():
         ("nest.Connect(n, n, syn_spec={'delay': 5.1})", nest.NESTError, "from 1.0 to 5.0 ms, not 5.1"),
         ("nest.Disconnect(n[0], n[1], syn_spec='stdp_synapse_hom')", nest.NESTError, "from 1 to 2"),
         ("nest.Disconnect(n, n[:2])", nest.NESTError, "one_to_one"),
+        ("nest.Create('volume_transmitter')", spikemux.UnsupportedError, "volume_transmitter after Simulate"),
         ("nest.Disconnect(n)", TypeError, "two NodeCollections"),
         ("nest.Disconnect(n[0], n[0])", spikemux.UnsupportedError, "only some of the static_synapse"),
         ("nest.Disconnect(n[0], nest.Create('spike_recorder'))", spikemux.UnsupportedError, "spike_recorder"),

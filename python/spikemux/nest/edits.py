@@ -47,7 +47,7 @@ def edit_between(
     if new["stimulus"] is not old["stimulus"]:
         orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
-    edit |= rewiring | {"projection": edit["projection"] + rewiring.get("projection", [])}
+    edit |= {key: edit[key] + more if key in orders else more for key, more in rewiring.items()}
     edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
     return format_document(with_nest_ids(edit, nodes)) if any(edit.values()) else ""
 

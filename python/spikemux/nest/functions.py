@@ -45,6 +45,7 @@ from .pairs import shape_of
 from .parameters import Parameter, as_parameter
 from .ports import checked_lists
 from .receptors import whole_as_integers
+from .rewiring import check_late_neurons
 from .settings import VerbosityLevel
 from .status import Status, refusal
 from .synapse_collection import SynapseCollection, find_connections
@@ -280,12 +281,13 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
     if found.rules.role == "synapse":
         raise NESTError(f"{model} is a synapse model")
     if found.rules.role == "neuron" and kernel.settings.step > 0:
-        raise unsupported("new neurons after Simulate")
+        check_late_neurons(found, kernel.nodes, kernel.options, kernel.settings)
     kernel.note_addition("Create")
     layer = (
         None if positions is None else read_layer(positions, int(n), kernel.nodes.size + 1, kernel.settings)
     )
-    ids = kernel.nodes.create(found, layer.size if layer else int(n), layer, kernel.settings)
+    with changing_model(lambda: kernel.nodes.neurons):
+        ids = kernel.nodes.create(found, layer.size if layer else int(n), layer, kernel.settings)
     nodes = collection_of(ids, kernel, layer)
     if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
         kernel.recorders.add(creation)

@@ -21,9 +21,17 @@ class LastSpikes:
         self._sums = np.zeros(neurons, np.uint64)  # Within that ...
         self._earlier = np.zeros(neurons)  # ... and what was left of all earlier spikes at its start.
 
+    def make_room(self, neurons: int) -> None:
+        """A script may create more at any time."""
+        if (more := neurons - len(self.steps)) > 0:
+            self.steps = np.pad(self.steps, (0, more))
+            self._sums = np.pad(self._sums, (0, more))
+            self._earlier = np.pad(self._earlier, (0, more))
+
     def add(self, summaries: NDArray[Any]) -> None:
         if len(summaries) == 0:
             return
+        self.make_room(int(summaries["neuron"].max()) + 1)
         if summaries["step"].max() // self._era_steps == self._era:
             self._add_in_era(summaries)
             return

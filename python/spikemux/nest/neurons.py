@@ -48,7 +48,10 @@ def state_of(model: Any) -> Collection[str]:
 class Neurons:
     """A value is a number for all, an array with one for each, or a Parameter that the program draws."""
 
-    def __init__(self, model: NestModel, first_node: int, size: int, first_id: int, name: str) -> None:
+    def __init__(
+        self, model: NestModel, first_node: int, size: int, first_id: int, name: str, step: int
+    ) -> None:
+        self.step = step  # At which they were created.
         self.model = model
         self.first_node = first_node  # In NEST's ids, which also count devices.
         self.size = size

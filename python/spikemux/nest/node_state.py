@@ -36,6 +36,7 @@ def neuron_state(kernel: Kernel, population: Neurons, offsets: NDArray[Any], key
     if key == UNSEEN_STATE:
         return _after_spike_currents(kernel, population, offsets)
     last, neurons = kernel.last_spikes(), offsets + (population.first_id - 1)
+    last.make_room(kernel.nodes.neurons)
     settings = kernel.settings
     if key == "t_spike":
         steps = last.steps[neurons].astype(int)

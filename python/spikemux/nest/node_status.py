@@ -98,7 +98,7 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if isinstance(creation, Devices) and key in WAVE_STATE and creation.model.original in WAVE_MODELS:
         return kernel.waves.get(creation, offsets, key)
     is_own = (key in creation.model.defaults or key in EMPTY_HISTORY) and not is_carried
-    if isinstance(creation, Neurons) and key in NEURON_STATE and is_own and settings.step > 0:
+    if isinstance(creation, Neurons) and key in NEURON_STATE and is_own and settings.step > creation.step:
         return neuron_state(kernel, creation, offsets, key)
     if key in creation.model.defaults:
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
@@ -150,7 +150,9 @@ def _state_before_freezing(
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
     """Whether a Simulate has changed this value since the script last set it."""
     return (
-        key in population.state and kernel.settings.step > 0 and not kernel.new_state.has_all(population, key)
+        key in population.state
+        and kernel.settings.step > population.step
+        and not kernel.new_state.has_all(population, key)
     )
 
 
@@ -273,8 +275,8 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         tau_m = values.get("tau_m", before[offsets] if isinstance(before, np.ndarray) else before)
         lists = ports.checked_lists(population.model, given, tau_m)
         if PORT_LIST in lists:
-            population.ports.check_counts(offsets, lists[PORT_LIST], kernel.settings.step > 0)
-        if UNSEEN_STATE in lists and kernel.settings.step > 0:
+            population.ports.check_counts(offsets, lists[PORT_LIST], kernel.settings.step > population.step)
+        if UNSEEN_STATE in lists and kernel.settings.step > population.step:
             raise unsupported(f"setting {UNSEEN_STATE} after Simulate")
     if kernel.preparation:
         kernel.preparation.note_set(population, given)

@@ -46,7 +46,9 @@ class Nodes:
             stem = re.sub(r"[^\w-]", "_", model.name)  # It stands in the keys of options.
             self._uses[stem] += 1
             name = f"{stem}_{self._uses[stem]}"
-            self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
+            self.populations.append(
+                Neurons(model, self.size + 1, size, self.neurons + 1, name, settings.step)
+            )
             self.creations.append(self.populations[-1])
             self.neurons += size
             self.have_ports |= model.has_port_list or bool(model.named_ports)

@@ -1,4 +1,4 @@
-"""Connections between neurons that come or go after a Simulate: what is refused, and their part of an edit.
+"""Neurons and connections that come or go after a Simulate: what is refused, and their part of an edit.
 
 See journal/rewiring.md.
 """
@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from .catalog import NestModel
 from .connect import Connector
 from .delays import LONGEST, SHORTEST, DelayRange
 from .errors import unsupported
@@ -37,6 +38,15 @@ def require_rewiring(call: str, options: Options, settings: Settings) -> None:
         raise unsupported(f"{call} with --write-model, once the script has simulated")
     if settings.step > 0 and not settings.values["keep_source_table"]:
         raise unsupported(f"{call} without keep_source_table, which NEST needs once it has simulated")
+
+
+def check_late_neurons(model: NestModel, nodes: Nodes, options: Options, settings: Settings) -> None:
+    require_rewiring("a Create of neurons", options, settings)
+    if not nodes.populations:
+        raise unsupported("creating the first neurons after Simulate")
+    if model.rules.definition or model.original == "volume_transmitter":
+        kind = "the NESTML model " if model.rules.definition else ""
+        raise unsupported(f"a Create of {kind}{model.name} after Simulate")
 
 
 class LateLinks:
@@ -109,19 +119,21 @@ class LateLinks:
 
 def rewiring_between(old: Table, new: Table, settings: Settings, nodes: Nodes) -> tuple[Table, Table]:
     """An edit's keys for it, and the old model as those leave it."""
-    if new["projection"] is old["projection"]:
+    if new["projection"] is old["projection"] and len(new["population"]) == len(old["population"]):
         return {}, old
-    added = {kind: new[kind][len(old[kind]) :] for kind in ("synapse_type", "projection")}
+    added = {kind: new[kind][len(old[kind]) :] for kind in ("synapse_type", "population", "projection")}
+    # A population's stream is its position, which the edit alone would not show.
+    numbered = enumerate(added["population"], len(old["population"]))
+    keys: Table = {"population": [each | {"added": True, "stream": at} for at, each in numbered]}
     sections = [_added(each, nodes) for each in added["projection"]]
     for at, (before, now) in enumerate(zip(old["projection"], new["projection"], strict=False)):
         known = set(map(id, before["without"] or ()))
         if more := [each for each in now["without"] or () if id(each) not in known]:
             sections.append({"of": at, "without": more})
-    if not added["projection"]:
-        return {"projection": sections}, old
-    slice_end = -(-settings.step // settings.slice_steps) * settings.slice_steps
-    keys = {"projection": sections, "added_synapse_type": added["synapse_type"], "connected_after": slice_end}
-    return keys, old | {kind: old[kind] + added[kind] for kind in added}
+    if added["projection"]:
+        slice_end = -(-settings.step // settings.slice_steps) * settings.slice_steps
+        keys |= {"added_synapse_type": added["synapse_type"], "connected_after": slice_end}
+    return keys | {"projection": sections}, old | {kind: old[kind] + added[kind] for kind in added}
 
 
 def _added(projection: Table, nodes: Nodes) -> Table:

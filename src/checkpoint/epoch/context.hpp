@@ -34,6 +34,7 @@ struct Context {
   RunWitness* witness = nullptr;                 ///< Once it has been consulted.
   std::optional<WitnessName> witness_name = {};  ///< Empty if the run has none.
   RecordPolicy record_policy = {};
+  bool sources_grow = false;  ///< Then a whole checkpoint may have more than the placement.
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {.id = id, .digest = model, .origin = origin, .witness = witness_name}; }

@@ -58,6 +58,7 @@ class PartWriter final : public ItemWriter {
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail);
 
+  const Placement& placement() const { return placement_; }
   std::optional<Step> anchor() const { return anchor_; }
   const Chain& chain() const { return chain_; }
   std::uint64_t item_bytes() const { return end_; }  ///< But for the last batches.

@@ -101,7 +101,7 @@ OwnItems::OwnItems(const Context& context, Step step, const PartSurvey& parts, s
 
 OwnItems::OwnItems(const Context& context, const PartSurvey& parts, std::shared_ptr<MovedItems> moved,
                    std::size_t state)
-    : placement_(context.placement),
+    : placement_(context.placement.with_sources(parts.grown_sources.value_or(context.placement.sources()))),
       rank_(context.rank()),
       anchor_(parts.anchor),
       moved_(std::move(moved)),

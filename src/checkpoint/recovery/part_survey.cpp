@@ -86,8 +86,9 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
     throw Damage(file.path, "it holds another part than its name says");
   }
   if (!file.folder.of_origin) require_own_run(context.run(), part.run(), file.path);
-  const bool fits =
-      file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
+  const bool fits = file.header.model == file.folder.model(context) &&
+                    (context.sources_grow ? file.header.sources >= context.placement.sources()
+                                          : file.header.sources == context.placement.sources());
   if (!fits && !file.folder.of_origin) refuse_other_model(file.path);
   const auto is_own = [&](const ItemEntry& entry) {
     return context.placement.rank_of(entry.id) == context.rank();
@@ -121,7 +122,7 @@ void keep_passing(std::vector<PartFile>& files, RunObserver& observer, const Che
 Holding holding_of(const Context& context, const PartFile& file) {
   const bool at_hand = !file.folder.of_origin && file.part == context.rank() &&
                        file.header.checkpoint.parts == context.communicator.size() &&
-                       file.header.placement == context.placement.digest();
+                       file.header.placement == context.placement.with_sources(file.header.sources).digest();
   SiteSet sites;
   if (!file.folder.of_origin) sites.add(context.site());
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
@@ -139,6 +140,10 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   holdings = merge_over_processes(context, holdings);
 
   PartSurvey survey;
+  if (context.sources_grow) {
+    const std::uint64_t own = files.empty() ? context.placement.sources() : files[0].header.sources;
+    survey.grown_sources = all_reduce(context.communicator, Channel::main, {own}, Reduction::max)[0];
+  }
   survey.at_hand = survey.is_safe = survey.is_twice_and_apart = survey.has_all_copies = true;
   survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
   for (Rank part = 0; part < id.parts; ++part) {

@@ -30,10 +30,11 @@ struct PartSurvey {
   std::vector<Rank>
       missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` and `chain` count.
   Step needs_record_through = 0;
-  std::optional<Step> anchor;  ///< If the checkpoint is brief.
-  bool at_hand = false;        ///< Every process has its own part.
-  bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
-  bool in_place = false;       ///< Both, and several sites have all copies.
+  std::optional<Step> anchor;                  ///< If the checkpoint is brief.
+  std::optional<std::uint64_t> grown_sources;  ///< All that it has, if the application adds some.
+  bool at_hand = false;                        ///< Every process has its own part.
+  bool is_safe = false;   ///< The run's own folders have every part, on two sites if there are two.
+  bool in_place = false;  ///< Both, and several sites have all copies.
   /// They have two files of every part, and a lost rack leaves one if there are several sites.
   bool is_twice_and_apart = false;
   bool has_all_copies = false;         ///< Also a third, where a save makes one. A chain's links need none.

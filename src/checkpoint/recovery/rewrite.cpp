@@ -96,7 +96,8 @@ Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supp
 }
 
 CheckpointId rewrite_checkpoint(const Context& context, Step step, const PartSurvey& parts) {
-  std::unique_ptr<PartWriter> part = begin_part(context, step, parts.anchor, parts.chain);
+  std::unique_ptr<PartWriter> part =
+      begin_part(context, step, parts.anchor, parts.chain, StateKind::checkpoint, parts.grown_sources);
   std::vector<SuppliedPart> supplied;
   for (const Path& file : parts.supplied) supplied.push_back({file});
   const Counts counts = send_to_owners(context, supplied,

@@ -89,25 +89,27 @@ void copy_link_on_one_site(const Context& context, PartWriter& part, const Check
 }  // namespace
 
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
-                                       Chain chain, StateKind kind) {
+                                       Chain chain, StateKind kind, std::optional<std::uint64_t> sources) {
   const Path folder = context.folder_of(context.id_at(step), kind);
   if (context.leads()) context.disk.make_folder(folder);
   meet_on_site(context, Channel::main);
-  return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
-                                      context.placement, context.rank(), anchor, std::move(chain));
+  return std::make_unique<PartWriter>(
+      context.disk, folder / PartName{context.rank()}.name(),
+      context.placement.with_sources(sources.value_or(context.placement.sources())), context.rank(), anchor,
+      std::move(chain));
 }
 
-PartHeader header_of(const Context& context, StepRange tail_range) {
+PartHeader header_of(const Context& context, const PartWriter& part, StepRange tail_range) {
   return {.checkpoint = context.id_at(tail_range.last),
           .part = context.rank(),
           .tail_after = tail_range.after,
           .model = context.model,
-          .placement = context.placement.digest(),
-          .sources = context.placement.sources()};
+          .placement = part.placement().digest(),
+          .sources = part.placement().sources()};
 }
 
 void store_base(const Context& context, PartWriter& part, Step step) {
-  part.seal(header_of(context, {step, step}), context.run(), {}, {});
+  part.seal(header_of(context, part, {step, step}), context.run(), {}, {});
   part.output().publish();
   const Path folder = context.folder_of(context.id_at(step), StateKind::base);
   for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
@@ -115,7 +117,7 @@ void store_base(const Context& context, PartWriter& part, Step step) {
 }
 
 void store_link(const Context& context, PartWriter& part, Step step, const Chain& chain, ChunkWindow window) {
-  part.seal(header_of(context, {step, step}), context.run(), {}, {});
+  part.seal(header_of(context, part, {step, step}), context.run(), {}, {});
   publish_with_copies(context, part.output(), {window}, chain);
   const Path folder = context.folder_of(context.id_at(step), StateKind::slices);
   sync_names(context, std::array{folder, folder.parent_path()});
@@ -132,7 +134,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying) {
   const CheckpointId id = context.id_at(tail_range.last);
-  part->seal(header_of(context, tail_range), context.run(), counts, tail);
+  part->seal(header_of(context, *part, tail_range), context.run(), counts, tail);
   if (!publish_with_copies(context, part->output(), copying, part->chain())) {
     part.reset();
     Removal removal(context);

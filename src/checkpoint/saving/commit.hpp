@@ -12,11 +12,12 @@
 
 namespace spikemux::checkpoint {
 
-/// On Channel::main. With an `anchor`, for brief items.
+/// On Channel::main. With an `anchor`, for brief items. `sources` are those of an application that adds some.
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
-                                       Chain chain = {}, StateKind kind = StateKind::checkpoint);
+                                       Chain chain = {}, StateKind kind = StateKind::checkpoint,
+                                       std::optional<std::uint64_t> sources = {});
 /// For this process's part. `tail_range` ends at the checkpoint's step.
-PartHeader header_of(const Context& context, StepRange tail_range);
+PartHeader header_of(const Context& context, const PartWriter& part, StepRange tail_range);
 
 /// Seals the part of a base or of a fresh link, and syncs it. It asks nothing of other processes.
 void store_base(const Context& context, PartWriter& part, Step step);

@@ -28,7 +28,7 @@ LinkSending::LinkSending(const Context& context, std::unique_ptr<PartWriter> par
       layout_(context.ring.layout_for(chain)),
       id_(chain.links.back().id),
       window_(window) {
-  part_->seal(header_of(context, {id_.step, id_.step}), context.run(), {}, {});
+  part_->seal(header_of(context, *part_, {id_.step, id_.step}), context.run(), {}, {});
   begin_copy();
 }
 

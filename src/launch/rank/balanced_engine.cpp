@@ -200,6 +200,7 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
   options_.moved = placement();  // Another model may prefer another, but neurons cannot move within an epoch.
   forget_engine();
   edit();
+  options_.moved = options_.moved->with_sources(model().neurons());
   engine_.emplace(model(), communicator_, workers_, options_).connect();
 }
 

@@ -143,6 +143,7 @@ class RankRun {
                        monitor_.interval_times(), workers_->size(), binding_.holds()},
                       *engine_);
     if (!job_.manifest.earlier_results.empty()) report["earlier_results"] = job_.manifest.earlier_results;
+    if (steered_) report["neurons"] = steered_->growing_sources().value();
     report["transport"] = context_.transport.name();
     add_learning(report, communicator_, *engine_, *result_);
     add_storage(report, communicator_, monitor_.disk_watch());

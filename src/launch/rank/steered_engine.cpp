@@ -144,7 +144,8 @@ sim::Model SteeredEngine::unedited_model() const {
 void SteeredEngine::agree_on_build() {
   const auto most = all_reduce(communicator_, Channel::main, {builds_, ~builds_}, Reduction::max);
   const bool had_widest_sums = std::exchange(has_widest_sums_, balanced_.agree_on_sums());
-  if ((most[0] == ~most[1] || builds_ == 0) && had_widest_sums == has_widest_sums_) return;
+  const bool stays = most[0] == ~most[1] && model().neurons() == first_.neurons();
+  if ((stays || builds_ == 0) && had_widest_sums == has_widest_sums_) return;
   balanced_.forget_engine();
   model() = unedited_model();
   builds_ = 0;

@@ -28,6 +28,7 @@ class SteeredEngine final : public Simulation {
 
   Digest connect() override;
   std::optional<Placement> placement() const override { return balanced_.placement(); }
+  std::optional<std::uint64_t> growing_sources() const override { return job_.model.neurons(); }
   void reset() override;
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override;
@@ -51,7 +52,7 @@ class SteeredEngine final : public Simulation {
 
   sim::Model unedited_model() const;
   /// Only engines for the same weights can be connected, and a restarted rank knows only the first model. So
-  /// if the ranks differ, or need wider sums, all go back to that.
+  /// if the ranks differ, have added neurons or need wider sums, all go back to that.
   void agree_on_build();
   /// Gives the model the edits that the state of that step includes.
   void go_to(Step step);

@@ -149,6 +149,10 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
   std::vector<SynapseTypeSpec> types = synapse_types_in(document, step_ms);
   note_own_bounds(document, types, note_range);
   LogReader log(best_log_in(copy));
+  const auto note_recording = [&] {
+    if (changed.past.empty() || changed.past.back().until < log.place().last_step)
+      changed.past.push_back(recording_of(parse_populations(text_of(document), file), log.place().last_step));
+  };
   for (auto entry = log.next(); entry && log.place().goal.passed < step; entry = log.next()) {
     if (entry->kind == EntryKind::weights) {
       const LargestSetWeight largest(entry->body);
@@ -158,12 +162,12 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     toml::table edit = parse_document({reinterpret_cast<const char*>(entry->body.data()), entry->body.size()},
                                       edit_name, {});
     if (Rewiring rewiring(edit); !rewiring.is_empty()) {
+      if (rewiring.adds_neurons()) note_recording();
       rewiring.apply(document);
       ++changed.rewirings;
       types = synapse_types_in(document, step_ms);
     }
-    if (records_more(edit, document))
-      changed.past.push_back(recording_of(parse_populations(text_of(document), file), log.place().last_step));
+    if (records_more(edit, document)) note_recording();
     const bool changes_types = edit.contains("synapse_type");
     note_own_bounds(edit, types, note_range);
     apply(edit, document);
@@ -172,6 +176,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     for (std::size_t type = 0; type < types.size(); ++type) note_range(type, learned_range(types[type]));
     types = synapse_types_in(document, step_ms);
   }
+  for (Recording& each : changed.past) each.recorded.resize(sections_of(document, "population").size());
   leave_names_to_latest_stimuli(document);
   // A copy of the first text lacks the changes.
   if (document.contains(copy_mark_key)) mark_copy(document);

@@ -8,6 +8,7 @@
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/listed_pairs.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/neurons/parrot_neuron.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -53,23 +54,31 @@ toml::array& array_in(toml::table& table, std::string_view key) {
   return *table.emplace<toml::array>(key).first->second.as_array();
 }
 
+/// Those of a kind that have the key `mark`.
+void move_sections(toml::table& from, std::string_view kind, std::string_view mark, toml::table& to,
+                   std::string_view new_kind) {
+  toml::array* sections = from[kind].as_array();
+  if (sections == nullptr) return;
+  for (auto each = sections->begin(); each != sections->end();) {
+    if (each->is_table() && each->as_table()->contains(mark)) {
+      array_in(to, new_kind).push_back(std::move(*each));
+      each = sections->erase(each);
+    } else {
+      ++each;
+    }
+  }
+  if (sections->empty()) from.erase(kind);
+}
+
 }  // namespace
 
-// Additions and removals stand among the projections, beyond those that the edit's order names. So earlier
+// Additions and removals stand among the other sections, beyond those that the edit's order names. So earlier
 // releases refuse such a log, even where they only read it.
 Rewiring::Rewiring(toml::table& edit) {
-  if (toml::array* projections = edit["projection"].as_array()) {
-    for (auto each = projections->begin(); each != projections->end();) {
-      toml::table* section = each->as_table();
-      if (section == nullptr || !(section->contains("rule") || section->contains("of"))) {
-        ++each;
-        continue;
-      }
-      array_in(keys_, section->contains("of") ? "removal" : "projection").push_back(std::move(*section));
-      each = projections->erase(each);
-    }
-    if (projections->empty()) edit.erase("projection");
-  }
+  move_sections(edit, "population", "added", keys_, "population");
+  move_sections(edit, "projection", "rule", keys_, "projection");
+  move_sections(edit, "projection", "of", keys_, "removal");
+  for (toml::table* population : sections_of(keys_, "population")) population->erase("added");
   if (keys_.empty()) return;
   for (const auto& [from, to] :
        {std::pair("added_synapse_type", "synapse_type"), {"connected_after", "connected_after"}}) {
@@ -81,12 +90,17 @@ Rewiring::Rewiring(toml::table& edit) {
 Model Rewiring::applied_to(const Model& old) const {
   const Table keys(keys_, edit_name, old.quirks);
   if (std::ranges::any_of(old.projections, &Projection::by_source))
-    throw InputError("a change cannot add or remove connections of a model that is wired by source");
+    throw InputError("a change cannot add neurons or connections to a model that is wired by source");
   ModelDraft draft;
   Model& model = draft.model = old;
   add_types(keys, model);
   for (const SynapseTypeSpec& each : model.synapse_types) draft.synapse_types.add(each.name);
-  for (const Population& each : model.populations) draft.populations.add(each.name);
+  for (const Population& each : old.populations) draft.populations.add(each.name);
+  if (adds_neurons()) read_populations(keys, draft);
+  for (const Population& each : std::span(model.populations).subspan(old.populations.size())) {
+    if (each.defined_model || each.model->name == VolumeTransmitter::name)
+      throw InputError(fmt::format("{}: a running model cannot get a {}", each.origin, each.model->name));
+  }
 
   for (const Table& removal : keys.tables("removal")) {
     removal.allow_only({"of", "without"});
@@ -112,7 +126,7 @@ void Rewiring::apply(toml::table& document) {
     for (const Field& entry : removal.get("without").elements())
       array_in(projection, "without").push_back(entry.node());
   }
-  for (const char* kind : {"synapse_type", "projection"}) {
+  for (const char* kind : {"synapse_type", "population", "projection"}) {
     for (toml::table* section : sections_of(keys_, kind))
       array_in(document, kind).push_back(std::move(*section));
   }

@@ -1,5 +1,5 @@
-// The part of an edit that adds and removes connections. It acts first, so the edit's other parts see the
-// model that it leaves. See journal/rewiring.md.
+// The part of an edit that adds neurons, and adds and removes connections. It acts first, so the edit's other
+// parts see the model that it leaves. See journal/rewiring.md.
 //
 // Removed connections are gone at once. New ones are dormant until the spikes up to the edit's
 // `connected_after` have passed, since NEST builds its tables anew only when its next slice begins.
@@ -16,6 +16,7 @@ class Rewiring {
   explicit Rewiring(toml::table& edit);
 
   bool is_empty() const { return keys_.empty(); }
+  bool adds_neurons() const { return keys_.contains("population"); }
   /// Throws InputError.
   Model applied_to(const Model& model) const;
   /// To a model's text, in which no projection is dormant.

@@ -24,6 +24,12 @@ struct RemovedPairs {
            });
   }
 
+  bool has_target(SourceId target) const {
+    const auto next = std::ranges::lower_bound(listed, key(0, target));
+    return are_all || (next != listed.end() && *next >> 32 == target) ||
+           std::ranges::any_of(blocks, [&](const Block& each) { return each.targets.contains(target); });
+  }
+
   bool are_all = false;
   std::vector<Block> blocks;
   std::vector<std::uint64_t> listed;  ///< Ascending keys.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "simulator/dynamics/input/inherited_input.hpp"
 #include "simulator/reference/stimuli.hpp"
@@ -16,6 +17,12 @@ class EarlierInput {
   void keep(Step arrival, std::size_t cell, const NeuronModel& model, Input input, double rest) {
     Total& total = totals_.try_emplace({arrival, cell}, Total{&model}).first->second;
     total.input.add(model, input.excitatory, input.inhibitory, rest);
+  }
+
+  /// After neurons were added.
+  void renumber(std::size_t old_neurons, std::size_t neurons) {
+    for (const auto& [key, total] : std::exchange(totals_, {}))
+      totals_.try_emplace({key.first, key.second / old_neurons * neurons + key.second % old_neurons}, total);
   }
 
   void add_to(Step step, std::span<Input> inputs, std::span<const double> rests) {

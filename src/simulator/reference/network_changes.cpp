@@ -60,7 +60,8 @@ void Network::take_over(Network& old, const Renewal& renewal, std::span<const Sp
   std::tie(now_, deliveries_, delivery_digest_) = std::tie(old.now_, old.deliveries_, old.delivery_digest_);
   std::tie(passed_, phases_, modulations_) = std::tie(old.passed_, old.phases_, old.modulations_);
   earlier_ = old.take_pending_input(recent);
-  for (SourceId source = 0; source < model_.neurons(); ++source) take_states(old, source);
+  earlier_.renumber(old.subset_.size(), subset_.size());
+  for (SourceId source = 0; source < old.model_.neurons(); ++source) take_states(old, source);
 }
 
 /// The synapses of one type, port and target are removed together, and no new one joins them.

@@ -114,7 +114,7 @@ Neurons::Neurons(const Model& model, const Subset& subset)
 
 void Neurons::take_state(const Neurons& old, const Model& model, const Subset& subset,
                          const Renewal& renewal) {
-  for (std::size_t position = 0; position < neurons_.size(); ++position) {
+  for (std::size_t position = 0; position < old.neurons_.size(); ++position) {
     Neuron& neuron = neurons_[position];
     const Neuron& before = old.neurons_[position];
     if (neuron.shape.variables() == 0) continue;

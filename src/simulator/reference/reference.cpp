@@ -146,7 +146,8 @@ ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& 
   for (Step step = 1; step <= model.last_step; ++step) course.make_step(step, record);
   const TimePoint ended = std::chrono::steady_clock::now();
   reference::Network& network = course.network();
-  return {.synapses = network.adjacency().size(),
+  return {.neurons = course.model().neurons(),
+          .synapses = network.adjacency().size(),
           .synaptic_events = network.deliveries(),
           .delivery_digest = network.delivery_digest(),
           .weights_digest = network.weights_digest(),

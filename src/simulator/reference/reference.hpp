@@ -13,6 +13,7 @@
 namespace spikemux::sim {
 
 struct ReferenceResult {
+  std::uint64_t neurons = 0;  ///< At the end, since a script may add some.
   std::uint64_t synapses = 0;
   std::uint64_t synaptic_events = 0;  ///< Deliveries between neurons, of all spikes up to the last step.
   Digest delivery_digest = 0;         ///< With `audit`.

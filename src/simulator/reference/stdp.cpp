@@ -10,11 +10,10 @@ namespace spikemux::sim::reference {
 
 namespace equations = sim::HWY_NAMESPACE;
 
-Stdp::Stdp(const Model& model, const Subset& subset) : step_ms_(model.step_ms), spikes_(subset.size()) {
-  renew(model, subset);
-}
+Stdp::Stdp(const Model& model, const Subset& subset) : step_ms_(model.step_ms) { renew(model, subset); }
 
 void Stdp::renew(const Model& model, const Subset& subset) {
+  spikes_.resize(subset.size());
   trace_exponents_ = trace_exponents(model, subset.neurons());
   adding_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::adding);
   slow_exponents_ = trace_exponents(model, subset.neurons(), TraceUse::slow);

@@ -111,7 +111,9 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   impl_->past.resize(neurons.size());
   if (has_slow_traces(model)) impl_->slow.emplace(model, neurons);
   impl_->is_branch = model.is_branch;
-  if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);
+  // Only a script adds neurons, and its run lists all traces.
+  if (model.origin && model.origin->model.neurons() == model.neurons())
+    impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);
   if (std::ranges::any_of(model.populations,
                           [](const Population& each) { return each.tau_minus_at_spikes.has_value(); }))
     impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);

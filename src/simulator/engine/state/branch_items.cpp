@@ -38,7 +38,8 @@ std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placem
   SpikesInFlight own(model_.origin->model, 1);
   own.restart(max_delay_steps);
   Bytes item;
-  for (std::uint32_t nth = 0; nth < placement.count_on(communicator.rank()); ++nth) {
+  for (std::uint32_t nth = 0;
+       nth < placement.count_below(communicator.rank(), model_.origin->model.neurons()); ++nth) {
     const SourceId id = placement.source_at(communicator.rank(), nth);
     saved_.read(id, item);
     ByteReader in(item);
@@ -52,15 +53,16 @@ std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placem
 }
 
 void BranchItems::read(SourceId neuron, Bytes& item) {
+  item.clear();
+  ByteWriter out(item);
+  if (neuron >= model_.origin->model.neurons()) return write_new_neuron(neuron, out);
   Bytes saved;
   saved_.read(neuron, saved);
   ByteReader in(saved);
-  item.clear();
-  ByteWriter out(item);
 
   std::vector<double> learned = in.array<double>();
   if (synapses_) synapses_->scale(neuron, learned);
-  if (rewired_) learned = rewired_->weights(neuron, learned);
+  if (rewired_) learned = rewired_->weights(neuron, std::move(learned));
   out.array(learned);
 
   const NeuronShape shape = population_of(model_, neuron).shape();
@@ -74,6 +76,22 @@ void BranchItems::read(SourceId neuron, Bytes& item) {
   // No Modulations stand between, since nothing learns onto a volume_transmitter.
   if (rewired_ && rewired_->begins_to_keep_spikes(neuron)) out.varint(0);
   if (has_traces_ || !synapses_) out.raw(in.rest());
+}
+
+/// One that a script has just created. All projections onto it are dormant.
+void BranchItems::write_new_neuron(SourceId id, ByteWriter& out) const {
+  const Population& population = population_of(model_, id);
+  const NeuronShape shape = population.shape();
+  out.array(std::span<const double>());
+  SavedNeuron state;
+  if (shape.variables() > 0) {
+    NeuronSetup setup = std::move(set_up_neurons(model_, population, {&id, 1}).front());
+    state = {std::move(setup.state), setup.coefficients[coefficient::resting]};
+  }
+  state.write(shape, out);
+  StoredInput::save_nothing(shape.ports, out);
+  if (!spikes_give_input(model_)) out.varint(0);  // traces
+  if (rewired_.value().begins_to_keep_spikes(id)) out.varint(0);
 }
 
 void BranchItems::set_neuron(SourceId id, SavedNeuron& neuron) const {

@@ -24,6 +24,7 @@ class BranchItems final : public ItemReader {
 
  private:
   std::vector<Volley> gather_spikes_in_flight(const Placement& placement, Communicator& communicator);
+  void write_new_neuron(SourceId id, ByteWriter& out) const;
   void set_neuron(SourceId id, SavedNeuron& neuron) const;
   void copy_traces(SourceId neuron, ByteReader& in, ByteWriter& out) const;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/wiring/wiring.hpp"
@@ -18,17 +19,20 @@ class RewiredItems {
   RewiredItems(const Model& before, const Model& now, const Placement& placement, Rank rank);
 
   /// The synapses that stay keep theirs, and new ones get their initial values.
-  std::vector<double> weights(SourceId neuron, std::span<const double> before) const;
+  std::vector<double> weights(SourceId neuron, std::vector<double> before) const;
   /// A source's traces start anew for the types that were dormant.
   Traces traces(SourceId neuron, const Traces& before) const;
   /// Whether the item gets a history, which then is empty.
   bool begins_to_keep_spikes(SourceId neuron) const;
 
  private:
+  std::vector<double> those_left(SourceId neuron, std::span<const double> before) const;
+
   const Model& now_;
   std::vector<SourceId> neurons_;
-  Wiring old_wiring_;  // Both have only the learning synapses.
-  Wiring new_wiring_;
+  std::vector<const Projection*> thinned_;  // the learning ones that have lost pairs
+  std::optional<Wiring> old_wiring_;        // of the learning synapses, if any have gone
+  std::optional<Wiring> new_wiring_;        // likewise, or else of those that have woken
   std::map<SynapseType, NeuronRange> traced_;
   std::vector<bool> was_dormant_;  // by type
   std::vector<bool> kept_spikes_;  // These two are beside the neurons, or empty.
