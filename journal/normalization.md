@@ -27,5 +27,5 @@ The factors take 8 bytes for each neuron and round since the last link. [The rul
 
 ## What is left
 
-- `plan` counts the sums' memory, but not the stored factors. At one round in 100 ms, they are 80 bytes for each neuron and second since the last link.
+- `plan` does not know the model time between automatic saves, so it allows each file the factors of 30 s. At one round in 100 ms, that is 2.4 kB a neuron.
 - No sum is taken over several types.

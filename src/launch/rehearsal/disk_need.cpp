@@ -57,6 +57,15 @@ double widest_slice(const sim::Model& model) {
   return std::ranges::max(synapses) / total;
 }
 
+/// What a replay needs of one neuron's rounds of normalization in so long a time.
+double factor_bytes(const sim::Model& model, double gap_ms) {
+  double rounds = 0;
+  for (const auto& type : model.synapse_types) {
+    if (type.normalization) rounds += std::ceil(gap_ms / model.step_ms / type.normalization->interval);
+  }
+  return rounds * sizeof(double);
+}
+
 /// The sizes are of one disk's own processes, without copies.
 struct State {
   double weights = 0;
@@ -128,7 +137,9 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   // On one machine, each save waits for the record.
   const double uncollected = use.machines > 1 || duration_ms == 0 ? record : record * gap_ms / duration_ms;
   const double tail = std::min(settings.processes * most_tail_bytes, uncollected);
-  const double logged = plan.weight_bytes > 0 ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes : 0;
+  const double logged = plan.weight_bytes > 0
+                            ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes + factor_bytes(model, gap_ms)
+                            : 0;
   const bool may_evict = settings.evict_after && use.disks > 2;
 
   const double rest = plan.checkpoint_bytes - plan.weight_bytes + neurons * (index_bytes + logged);

@@ -71,6 +71,10 @@ def planned(lab, *options):
     return json.loads(lab.call("plan", "m.toml", "--json", "--rate", 20, *options).stdout)["disk_bytes"]
 
 
+NORMALIZED = network(512, 4000, 10).replace(
+    'hom" }', 'hom", normalization = { interval = 0.1, mean = 0.001 } }'
+)
+
 # The model, --weights-every, the processes, machines and disks, and whether it ends with slices.
 RUNS = {
     "static": (network(2000, 4000, 50, "static_synapse") + VOLTAGES, "auto", 2, 1, 1, False),
@@ -79,6 +83,7 @@ RUNS = {
     "bases": (network(), 45, 2, 1, 1, False),
     "slices": (network(), "8checkpoints", 1, 1, 1, True),
     "many-neurons": (network(20_000, 5000, 200), "8checkpoints", 3, 1, 1, True),
+    "normalized": (NORMALIZED, "8checkpoints", 1, 1, 1, True),
     "few-sources": (network(3), "4checkpoints", 1, 1, 1, True),
     "shared-folder": (network(), "4checkpoints", 4, 2, 1, True),
     "two-disks": (network(), "8checkpoints", 4, 2, 2, True),
