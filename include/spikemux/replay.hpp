@@ -2,8 +2,8 @@
 //
 // A *whole* checkpoint has the items of Simulation::save(). A *brief* one has none of the replayable state,
 // but some *slices* of that may be stored beside it. It holds a log of every source's spikes since any of
-// that state was last stored, or since step 0. A *base* has whole items too, but lies on each process's own
-// disk alone: it shortens a replay, and nothing is lost with it. So do *fresh* slices.
+// that state was last stored, or since step 0. *Fresh* slices lie on each process's own disk alone: they
+// shorten a replay, and nothing is lost with them.
 #pragma once
 
 #include <functional>

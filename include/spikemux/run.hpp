@@ -136,8 +136,9 @@ struct CheckpointPolicy {
   /// What becomes of a Replayer's state. `automatic` replays it if copying it would slow the run down.
   enum class Replayable { automatic, copied, replayed };
   Replayable replayable = Replayable::automatic;
-  /// Unless it is 0, the first brief checkpoint after each multiple of it comes with a base, and none has
-  /// slices. With `replayed`, a replay after a lost disk is then as long as the log.
+  /// Unless it is 0, all of that state is stored once in so many steps: slices in turn as far as the disks
+  /// allow, or else in the first checkpoint after each multiple. With `replayed`, it takes the place of
+  /// `longest_recovery`.
   Step base_period = 0;
   /// For an application with slices: so many go into each checkpoint, as far as the disks allow. With 0,
   /// enough go in to keep a recovery within `longest_recovery`.
@@ -249,7 +250,7 @@ struct RunResult {
   /// How many this call began.
   std::uint64_t whole_checkpoints = 0;
   std::uint64_t brief_checkpoints = 0;
-  std::uint64_t bases = 0;       ///< Also the links of fresh slices.
+  std::uint64_t bases = 0;       ///< Links of fresh slices.
   std::uint64_t part_bytes = 0;  ///< Of this process's file of the final checkpoint, if it wrote one.
   Duration saving_cost{};  ///< An estimate of all that checkpoints took from `simulate`, also beside it.
 };

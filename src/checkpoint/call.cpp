@@ -39,7 +39,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"checkpoint policies", static_cast<std::uint64_t>(policy.when)},
           {"checkpoint periods", is_periodic ? policy.period : 0},
           {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
-          {"periods of bases", policy.base_period},
+          {"periods of replayable state", policy.base_period},
           {"slices at once", static_cast<std::uint64_t>(policy.slices_at_once)},
           {"checkpoints per cycle", static_cast<std::uint64_t>(policy.checkpoints_per_cycle)},
           {"periods of kept checkpoints", policy.keep_period},

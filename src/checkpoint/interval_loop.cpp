@@ -295,29 +295,12 @@ void IntervalLoop::lay_link() {
 
 void IntervalLoop::checkpoint() {
   SaveJob job = cut_record();
-  const Step earlier_base = forms_ ? forms_->base().value_or(CheckpointId()).step : 0;
   add_state(job);
-  const bool has_two_bases = earlier_base > 0 && job.base && job.base->step != earlier_base;
   const bool is_anchor = log_ && log_->anchor() == step_;  // which the final checkpoint may need
   job.yields_to_end =
       options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept && !job.fresh;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_->submit(std::move(job));
-  if (form_ != Form::brief_and_base) return;
-  if (has_two_bases) saver_->await_commit(step_);  // which removes the earlier one
-  write_base();
-}
-
-void IntervalLoop::write_base() {
-  const TimePoint began = scheduler_.now();
-  budget_.grant(context_, simulation_.state_bytes());
-  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, {}, StateKind::base);
-  simulation_.save(*part);
-  saver_->submit_base(step_, std::move(part));
-  const Duration held = scheduler_.now() - began;
-  forms_->on_base(held);
-  cadence_.skip(held);
-  ++so_far_.result.bases;
 }
 
 TimePoint IntervalLoop::close(bool has_advanced) {
@@ -382,8 +365,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (next_log_) settle_sending(job.ends_run);
   if (forms_) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
-    form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base(), brief_bytes_);
-    job.base = forms_->base();
+    form_ = forms_->choose(step_, *log_, job.ends_run, brief_bytes_);
   }
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;

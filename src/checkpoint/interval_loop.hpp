@@ -74,7 +74,6 @@ class IntervalLoop {
   /// Takes what it needs from the front of the `room`.
   std::unique_ptr<PartWriter> write_slices(Slices slices, StateKind kind, std::span<std::byte>& room);
   std::span<std::byte> room_for_items();
-  void write_base();
   void report_saved();
   void count_cost();
   void tell_of_cost(Duration age);

@@ -57,7 +57,6 @@ class BrokenFolder : public StoredRuns {
   /// In turn, each of the `names` is broken in the last machine's `checkpoints` from step 120 on.
   void expect_to_go_on(Machine machines, const std::vector<std::string>& names_of_folders) {
     store(2 * machines, machines);
-    if (!model.has_slices) policy.base_period = 20;
     finish(2 * machines, machines, 120);
     back_up();
     for (const std::string& name : names_of_folders) {

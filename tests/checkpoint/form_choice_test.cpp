@@ -43,9 +43,9 @@ class Forms : public testing::Test {
     choice.emplace(context, policy, host, checkpoint::StartingPoint{.step = step});
   }
 
-  FormChoice::Form after(Duration time, bool ends_run = false, bool is_storing_base = false) {
+  FormChoice::Form after(Duration time, bool ends_run = false) {
     choice->on_simulated(time);
-    const FormChoice::Form form = choice->choose(step += time / 1s, log, ends_run, is_storing_base, 0);
+    const FormChoice::Form form = choice->choose(step += time / 1s, log, ends_run, 0);
     if (choice->chosen_bytes() > 0) log = checkpoint::SpikeLog(context.placement, 0, step);
     return form;
   }
@@ -397,58 +397,29 @@ TEST_F(Forms, ForeseeALongRecoveryFromSlowCopiesButNotFromAHiccup) {
   }
 }
 
-TEST_F(Forms, CountABaseOnlyOnceItIsStored) {
-  policy.base_period = 9;
-  begin(7000);
-  EXPECT_EQ(after(9s), brief_and_base);
-  EXPECT_EQ(after(20s, false, true), brief);
-  EXPECT_EQ(choice->base(), std::nullopt);
-  EXPECT_EQ(after(9s, true), brief);
-  EXPECT_EQ(choice->base(), context.id_at(9));
+TEST_F(Forms, StoreAllSlicesOnceInAGivenPeriod) {
+  host.is_sliced = true;
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
+  for (const Step period : {20, 90, 700, 5000}) {
+    policy.base_period = period;
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    begin(7000);
+    int stored = 0;
+    while (step < 10 * period) {
+      ASSERT_EQ(after(10s), brief);
+      stored += std::popcount(choice->chosen_slices());
+      ASSERT_LE(step - choice->chain().links[0].id.step, period + period / 16 + 10);
+    }
+    EXPECT_NEAR(stored, 10 * slice_count, 3) << period;
+  }
 }
 
-// Retention removes a base once a later checkpoint names another one, or none.
-TEST_F(Forms, NameABaseOnceAlsoIfOnlyWholeCheckpointsFollow) {
-  policy.base_period = 9;
-  begin(7000);
-  EXPECT_EQ(after(9s), brief_and_base);
-  choice->on_base(100ms);
-  choice->on_base(100ms);
-  EXPECT_EQ(after(9s, false, true), whole);
-  EXPECT_EQ(choice->base(), std::nullopt);
-  EXPECT_EQ(after(9s), whole);
-  EXPECT_EQ(choice->base(), context.id_at(9));
-  EXPECT_EQ(after(9s), whole);
-  EXPECT_EQ(choice->base(), std::nullopt);
-}
-
-TEST_F(Forms, DropABaseFromBeforeTheAnchor) {
+TEST_F(Forms, AreWholeOnceInAGivenPeriodWithoutSlices) {
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
   policy.base_period = 20;
   begin(7000);
-  EXPECT_EQ(after(20s), brief_and_base);
-  EXPECT_EQ(after(9s), brief);
-  EXPECT_EQ(choice->base(), context.id_at(20));
-  log = checkpoint::SpikeLog(context.placement, 0, step);
-  EXPECT_EQ(after(9s), brief);
-  EXPECT_EQ(choice->base(), std::nullopt);
-}
-
-TEST_F(Forms, NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint) {
-  host.bytes = 7'000'000'000;
-  policy.replayable = CheckpointPolicy::Replayable::replayed;
-  const auto first_form = [&](std::optional<Step> anchor) {
-    step = 1000;
-    choice.emplace(context, policy, host,
-                   checkpoint::StartingPoint{
-                       .step = step,
-                       .checkpoint = checkpoint::SavedCheckpoint{context.id_at(step), anchor.has_value()},
-                       .replayed_steps = step,
-                       .replay = 60s});
-    return after(9s);
-  };
-  policy.base_period = 600;
-  EXPECT_EQ(first_form(0), brief_and_base);
-  EXPECT_EQ(first_form(std::nullopt), brief);
+  for (const FormChoice::Form form : {brief, brief, whole, brief, whole, brief}) EXPECT_EQ(after(9s), form);
+  EXPECT_EQ(after(9s, true), brief);
 }
 
 TEST_F(Forms, BeginALongLogAnewButNotAtTheEnd) {

@@ -122,30 +122,6 @@ TEST_F(Retention, RemovesWhatAKilledRecoveryLeftAmongTheBases) {
   EXPECT_FALSE(fs::exists(scratch));
 }
 
-TEST_F(Retention, ARecoveryInAnotherLayoutMakesNoThirdBase) {
-  run_on_an_anchor(2, 1, 60);
-  policy.base_period = 20;
-  disk.before_removal = [](const Path& path) {
-    if (path.string().find("bases/") != std::string::npos) throw BrokenFile("it stays, as after a crash");
-  };
-  for (const Step step : {100, 140}) finish(2, 1, step);
-  disk.before_removal = [](const Path&) {};
-  const Path bases = folder() / "checkpoints/bases";
-  const auto stored_bases = [&] {
-    return std::ranges::count_if(
-        disk.list(bases), [&](const std::string& name) { return fs::exists(bases / name / "part0.state"); });
-  };
-  ASSERT_GE(stored_bases(), 2);
-  std::atomic<int> rewritten = 0;
-  before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation != "create" || !path.filename().string().starts_with("base")) return;
-    ++rewritten;
-    EXPECT_EQ(stored_bases(), 1);
-  };
-  finish(3, 1, 140);
-  EXPECT_EQ(rewritten, 3);
-}
-
 TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
   finish(2, 1, 40);
   for (int crash = 0; crash < 3; ++crash) {
@@ -158,7 +134,7 @@ TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
 
 TEST_F(Retention, NoSaveBeginsBeforeAllHaveRemovedWhatTheLastOneOutdates) {
   model.replays = true;
-  policy = {When::periodic, 5, Replayable::replayed, 5};
+  policy = {When::periodic, 5, Replayable::replayed, 1000};
   disk.before_removal = [&](const Path& path) {
     if (path.filename() == "part1.state") scheduler.sleep(std::chrono::milliseconds(20));
   };
@@ -166,7 +142,7 @@ TEST_F(Retention, NoSaveBeginsBeforeAllHaveRemovedWhatTheLastOneOutdates) {
     if (operation != "create" || path.filename() != "part0.state.tmp") return;
     const Path parent = path.parent_path().parent_path();
     const auto begun = checkpoint::parse_all<checkpoint::CheckpointId>(disk.list(parent));
-    EXPECT_LE(begun.size(), parent.filename() == "bases" ? 2U : 3U) << path;
+    EXPECT_LE(begun.size(), 3U) << path;
   };
   for (const Step last_step : {40, 80}) finish(2, 1, last_step);
 }
@@ -400,7 +376,6 @@ TEST_F(Retention, TheRecordIsCopiedOnlyWhileItIsOnOneDisk) {
 
 TEST_F(Retention, AnyBrokenFileOrCheckpointOnOneOfSeveralDisksIsMended) {
   run_on_an_anchor(3, 3, 60);
-  policy.base_period = 20;
   finish(3, 3, 100);
   const auto can_break = [&](const Path& path) {
     return path.parent_path() != folder() && path.filename() != "bases";

@@ -267,15 +267,14 @@ TEST_F(Replaying, TakesDecaysFromATableIfAllTargetsHaveOneTauMinus) {
   use_vector_target("");
 }
 
-TEST_F(Replaying, StartsFromABaseOnAnyLayoutOrFromDrawnWeightsIfThatIsLost) {
+TEST_F(Replaying, StartsFromDrawnWeightsOrFromAPeriodsSlicesOnAnyLayout) {
   model = model_from(learning_model(R"({ distribution = "uniform", min = 0.0, max = 3.0 })"), 500);
-  run_to(3003, {.processes = 2}, 2000);
-  EXPECT_EQ(exported_digest(), reference_digest(model, 3003));
+  run_to(1003, {.processes = 2});
+  EXPECT_EQ(exported_digest(), reference_digest(model, 1003));
+  EXPECT_EQ(run_to(3003, {.processes = 3}, 2000), 1003U);
   EXPECT_EQ(run_to(3500, {.processes = 2, .threads = 3, .workers = 2}), 1003U);
   EXPECT_EQ(run_to(4001, {.processes = 3, .threads = 2, .compression = Compression::off}), 1500U);
-  std::filesystem::remove(spikemux::test::files_in(scratch.path() / "checkpoints/bases", ".state").at(0));
   EXPECT_EQ(exported_digest(), reference_digest(model, 4001));
-  EXPECT_EQ(run_to(4100, {.processes = 3}), 4001U);
 }
 
 TEST_F(Replaying, TakesUpEachSliceWhereItWasStoredOnAnyLayout) {
@@ -335,7 +334,7 @@ TEST_P(ReplayingRules, StartsFromTheFirstWeightsAtEveryVectorWidth) {
   use_vector_target("");
 }
 
-TEST_P(ReplayingRules, TakesUpSlicesAndBasesOnAnyLayout) {
+TEST_P(ReplayingRules, TakesUpSlicesOnAnyLayout) {
   model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
   period = 500;
   slices_at_once = 13;
@@ -349,6 +348,7 @@ TEST_P(ReplayingRules, TakesUpSlicesAndBasesOnAnyLayout) {
       {{.processes = 2}, 1000}};
   Step replayed = 0;
   for (Step step = 0; const auto& [layout, base_period] : runs) {
+    if (base_period > 0) slices_at_once = 0;
     replayed += run_to(step += 1201, layout, base_period);
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
   }
@@ -384,9 +384,9 @@ TEST_P(ReplayingRules, TakesUpFreshSlicesBetweenSentOnes) {
   }
 }
 
-TEST_F(Replaying, GoesOnFromSlicesToBasesAndBack) {
-  slices_at_once = 22;
+TEST_F(Replaying, GoesOnFromSlicesToWholeCheckpointsAndBack) {
   for (Step step = 0; const Step base_period : {0, 1000, 0, 1000}) {
+    slices_at_once = base_period == 0 ? 22 : 0;
     run_to(step += 1201, {.processes = 2}, base_period);
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
   }

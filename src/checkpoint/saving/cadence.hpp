@@ -57,8 +57,6 @@ class Cadence {
   Duration on_saved(Moment now, double fixed_share = 1);
   /// Of all checkpoints. The pace varies either way, so this is less than the sum of their costs.
   Duration total_cost() const { return std::max(all_held_, all_lost_); }
-  /// Leaves a pause for something else out of the measurement.
-  void skip(Duration pause) { begun_.value().time += pause; }
 
  private:
   Duration period() const;

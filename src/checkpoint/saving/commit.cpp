@@ -108,7 +108,7 @@ PartHeader header_of(const Context& context, const PartWriter& part, StepRange t
           .sources = part.placement().sources()};
 }
 
-void store_base(const Context& context, PartWriter& part, Step step) {
+void store_fresh_link(const Context& context, PartWriter& part, Step step) {
   part.seal(header_of(context, part, {step, step}), context.run(), {}, {});
   part.output().publish();
   const Path folder = context.folder_of(context.id_at(step), StateKind::base);

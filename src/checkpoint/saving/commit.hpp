@@ -19,8 +19,8 @@ std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::o
 /// For this process's part. `tail_range` ends at the checkpoint's step.
 PartHeader header_of(const Context& context, const PartWriter& part, StepRange tail_range);
 
-/// Seals the part of a base or of a fresh link, and syncs it. It asks nothing of other processes.
-void store_base(const Context& context, PartWriter& part, Step step);
+/// Seals the part of a fresh link, and syncs it. It asks nothing of other processes.
+void store_fresh_link(const Context& context, PartWriter& part, Step step);
 
 struct Copying {
   ChunkWindow window = ChunkWindow::full_speed;

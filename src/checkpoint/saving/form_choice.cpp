@@ -111,7 +111,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
     : context_(context),
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
-      takes_slices_(host.has_slices() && policy.base_period == 0),
+      takes_slices_(host.has_slices()),
       own_bytes_(takes_slices_ ? bytes_by_slice(host) : std::vector<std::uint64_t>()),
       sizes_(takes_slices_ ? sizes_of_slices(context, own_bytes_) : SliceSizes({})),
       least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
@@ -125,9 +125,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       chain_(start.checkpoint ? start.checkpoint->chain : Chain()),
       kept_checkpoints_(start.checkpoint ? 2 : 0),
       kept_wholes_(is_whole(start.checkpoint) ? 2 : 0),
-      kept_slices_(slices_in(stored_, sizes_)),
-      whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
-      base_(start.checkpoint && !takes_slices_ ? start.checkpoint->base : std::nullopt) {}
+      kept_slices_(slices_in(stored_, sizes_)) {}
 
 std::uint64_t FormChoice::own_bytes_in(Slices slices) const {
   const double width = SliceSizes(own_bytes_).width_of(slices);
@@ -192,14 +190,15 @@ void FormChoice::restart_timing(Step step) {
   timed_step_ = step;
 }
 
-FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base,
+FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run,
                                     std::uint64_t brief_bytes) {
-  const Votes votes = vote(step, log, is_storing_base, find_room(brief_bytes));
+  const Votes votes = vote(step, log, find_room(brief_bytes));
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || (log.anchor() > context_.origin_step() && !is_laying());
   const bool leaves_chain = !takes_slices_ && !chain_.empty();
-  count_ = has_own_anchor && !leaves_chain ? count_for(votes, ends_run) : slice_count;
+  count_ = has_own_anchor && !leaves_chain ? count_for(votes, width_for_period(log.anchor(), step), ends_run)
+                                           : slice_count;
   if (sending_) count_ = 0;
   const bool must_wait = ends_run || is_laying();
   if (lays_last_link()) count_ = count_to_lay();
@@ -227,7 +226,6 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   expected_replay_ =
       std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step, false), step));
   if (count_ > 0) restart_timing(step);
-  if (renew_base(step, log.anchor(), ends_run, votes.storing_bases > 0)) return Form::brief_and_base;
   return count_ == slice_count ? Form::whole : Form::brief;
 }
 
@@ -372,22 +370,21 @@ int FormChoice::given_count(int first) const {
   return links == 1 ? slice_count : sizes_.count_in_cycle(first, links);
 }
 
-FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const {
+FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) const {
   const auto width_of = [](double share) {
     return static_cast<int>(std::lround(std::min(share, 1.0) * slice_count));
   };
   const Duration cost = whole_cost_.value();
+  const double owed = replay_of(step - log.anchor(), step) / (2 * allowed_replay());  // the oldest slice's
   const Votes own{
       .log_bytes = log.bytes(),
       .replayable_bytes = replayable_bytes_,
-      .owed_width =
-          width_of(replay_of(step - log.anchor(), step) / (2 * allowed_replay())),  // the oldest slice's
+      .owed_width = bounds_recovery(policy_) ? width_of(owed) : 0,
       .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
                          ? slice_count
                          : std::min(room.unowed_width, width_of(simulated_ * cheap_share(policy_) / cost)),
       .fitting_width = room.width,
       .utmost_width = room.utmost_width,
-      .storing_bases = is_storing_base ? 1U : 0U,
       .fresh_age = fresh_age(step),
       .has_room_for_fresh = room.for_fresh_links ? 1 : 0,
       .copying_time = std::max(copying_time_.value(), last_copying_time_)};
@@ -401,29 +398,38 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_stori
                                     std::min(a.cheap_width, b.cheap_width),
                                     std::min(a.fitting_width, b.fitting_width),
                                     std::min(a.utmost_width, b.utmost_width),
-                                    a.storing_bases + b.storing_bases,
                                     std::min(a.fresh_age, b.fresh_age),
                                     std::min(a.has_room_for_fresh, b.has_room_for_fresh),
                                     std::max(a.copying_time, b.copying_time)};
                       })[0];
 }
 
-int FormChoice::count_for(const Votes& votes, bool ends_run) const {
+int FormChoice::width_for_period(Step anchor, Step step) const {
+  if (policy_.base_period == 0) return 0;
+  // Without slices, all of the state is due at each multiple.
+  const std::uint64_t pieces = takes_slices_ ? slice_count : 1;
+  const std::uint64_t due = pieces * step / policy_.base_period - pieces * anchor / policy_.base_period;
+  return static_cast<int>(std::min(due, pieces) * slice_count / pieces);
+}
+
+int FormChoice::count_for(const Votes& votes, int asked_width, bool ends_run) const {
   if (const int given = given_count(stored_.next_slice()); takes_slices_ && given > 0)
     return votes.fitting_width > 0 ? given : 0;
   const bool is_free = policy_.replayable == Replayable::automatic;
   if (is_free && votes.cheap_width == slice_count) return slice_count;
-  if (!takes_slices_) {
-    const std::uint64_t long_log = std::max(votes.replayable_bytes / replayable_per_log_byte,
-                                            least_long_log_bytes * context_.communicator.size());
-    const bool is_old = bounds_recovery(policy_) && votes.owed_width >= slice_count / 2;
-    return is_old || (votes.log_bytes > long_log && !ends_run) ? slice_count : 0;
-  }
+  const std::uint64_t long_log = std::max(votes.replayable_bytes / replayable_per_log_byte,
+                                          least_long_log_bytes * context_.communicator.size());
+  if (votes.log_bytes > long_log && !ends_run && !(takes_slices_ && bounds_recovery(policy_)))
+    asked_width = slice_count;
+  if (!takes_slices_)
+    return votes.owed_width >= slice_count / 2 || (asked_width > 0 && !ends_run) ? slice_count : 0;
   // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
-  if (ends_run && std::min(votes.owed_width, votes.fitting_width) <= most_owed_width) return 0;
+  if (ends_run && std::min(std::max(votes.owed_width, asked_width), votes.fitting_width) <= most_owed_width)
+    return 0;
   int width = votes.owed_width;
   if (policy_.when == CheckpointPolicy::When::automatic)
     width = std::min(width, std::max(most_owed_width, least_width_));
+  width = std::max(width, asked_width);
   // What a link costs that is sent apart shows in no checkpoint's cost.
   if (is_free && !ends_run && !is_sent_apart(std::max(width, votes.cheap_width), votes.copying_time))
     width = std::max(width, votes.cheap_width);
@@ -433,22 +439,6 @@ int FormChoice::count_for(const Votes& votes, bool ends_run) const {
   int count = sizes_.count_for_width(first, width);
   while (sizes_.width_of(slices_from(first, count)) > votes.utmost_width) --count;
   return count;
-}
-
-/// True if one is to be written at this step.
-bool FormChoice::renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base) {
-  const bool is_whole = count_ == slice_count;
-  // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
-  if (unfinished_base_ && !is_storing_base) {
-    base_ = std::exchange(unfinished_base_, {});
-  } else if (is_whole || (base_ && base_->step < anchor)) {
-    base_.reset();
-  }
-  if (is_whole) whole_step_ = step;
-  const Step period = policy_.base_period;
-  if (period == 0 || step / period == whole_step_ / period || is_storing_base || ends_run) return false;
-  unfinished_base_ = context_.id_at(whole_step_ = step);
-  return true;
 }
 
 }  // namespace spikemux::checkpoint

@@ -1,4 +1,4 @@
-// Decides how much of the replayable state each checkpoint takes, and when a base is due.
+// Decides how much of the replayable state each checkpoint takes.
 // journal/weights-in-slices.md has the measurements.
 #pragma once
 
@@ -18,7 +18,7 @@ bool bounds_recovery(const CheckpointPolicy& policy);
 /// Only an epoch that logs its spikes has a choice.
 class FormChoice {
  public:
-  enum class Form { whole, brief, brief_and_base };
+  enum class Form { whole, brief };
 
   /// Collective. `build` is what a new process takes until it can replay.
   FormChoice(const Context& context, const CheckpointPolicy& policy, Replayer& host,
@@ -44,7 +44,7 @@ class FormChoice {
   /// Before each choose(), with Replayer::replay_time().
   void on_estimate(std::optional<Duration> replay_time) { replay_time_ = replay_time; }
   /// Collective, once the checkpoint before is saved.
-  Form choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base, std::uint64_t brief_bytes);
+  Form choose(Step step, const SpikeLog& log, bool ends_run, std::uint64_t brief_bytes);
   /// Of the checkpoint that was chosen last.
   const Chain& chain() const { return chain_; }
   /// Those of its new link, if it has one.
@@ -71,11 +71,8 @@ class FormChoice {
   }
   /// What this process has in those slices.
   std::uint64_t own_bytes_in(Slices slices) const;
-  /// The newest that all processes have stored, as far as the last choose() knew.
-  const std::optional<CheckpointId>& base() const { return base_; }
 
-  /// `cost` is the time that the simulation lost: to a base, or to chosen_bytes().
-  void on_base(Duration cost) { whole_cost_.add(cost); }
+  /// `cost` is the time that the simulation lost to chosen_bytes().
   void on_saved(Duration cost) {
     if (width_ >= 1 && !sending_)
       whole_cost_.add(std::chrono::duration_cast<Duration>(cost * (slice_count / width_)));
@@ -94,7 +91,6 @@ class FormChoice {
     int cheap_width;
     int fitting_width;
     int utmost_width;
-    std::uint64_t storing_bases;
     Step fresh_age;
     int has_room_for_fresh;
     Duration copying_time;  ///< For all slices.
@@ -109,7 +105,7 @@ class FormChoice {
     bool for_fresh_links = true;
   };
 
-  Votes vote(Step step, const SpikeLog& log, bool is_storing_base, Room room) const;
+  Votes vote(Step step, const SpikeLog& log, Room room) const;
   /// For so many steps, at the latest pace.
   std::chrono::duration<double> replay_of(double steps, Step now) const;
   bool heeds_room() const { return takes_slices_ && given_count(0) < slice_count; }
@@ -129,8 +125,9 @@ class FormChoice {
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
   int given_count(int first) const;
-  int count_for(const Votes& votes, bool ends_run) const;
-  bool renew_base(Step step, Step anchor, bool ends_run, bool is_storing_base);
+  /// What the policy's period asks for, if the last slices were stored at `anchor`.
+  int width_for_period(Step anchor, Step step) const;
+  int count_for(const Votes& votes, int asked_width, bool ends_run) const;
 
   const Context& context_;
   const CheckpointPolicy& policy_;
@@ -163,9 +160,6 @@ class FormChoice {
   std::uint64_t lacking_bytes_ = 0;
   int count_ = 0;     // of the chosen slices
   double width_ = 0;  // likewise
-  Step whole_step_;   // of the latest whole items
-  std::optional<CheckpointId> base_;
-  std::optional<CheckpointId> unfinished_base_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -123,9 +123,6 @@ void Retention::keep(const SavedCheckpoint& newest) {
     removal.add_own(id, StateKind::slices, true);
     return true;
   });
-  if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {
-    removal.add_own(*older->base, StateKind::base);
-  }
   for (const Link& link : older ? older->chain.fresh : std::vector<Link>()) {
     if (link.id.epoch == context_.epoch && !newest.chain.has_fresh(link.id))
       removal.add_own(link.id, StateKind::base);

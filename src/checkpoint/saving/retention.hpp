@@ -1,4 +1,4 @@
-// Which checkpoints and bases stay on the disks while an epoch goes on.
+// Which checkpoints and links stay on the disks while an epoch goes on.
 #pragma once
 
 #include "checkpoint/epoch/context.hpp"
@@ -11,7 +11,7 @@ struct SavedCheckpoint {
   CheckpointId id;
   bool is_brief = false;
   std::optional<CheckpointId> anchor = {};  ///< Unless it is whole, builds on step 0, or has a chain.
-  std::optional<CheckpointId> base = {};    ///< The newest that all processes have stored.
+  std::optional<CheckpointId> base = {};    ///< An earlier release's, that a recovery began with.
   Chain chain = {};
   std::vector<Holders> holders = {};  ///< By part, on several sites.
 };
@@ -56,7 +56,7 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
 void remove_before(const Context& context, const SavedCheckpoint& newest,
                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
-/// Keeps the two newest checkpoints, what they build on, and the newer one's base or fresh links.
+/// Keeps the two newest checkpoints, what they build on, and the newer one's fresh links.
 class Retention {
  public:
   Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve);

@@ -94,19 +94,6 @@ void Saver::submit(SaveJob job) {
   });
 }
 
-void Saver::submit_base(Step step, std::unique_ptr<PartWriter> part) {
-  if (!base_task_) base_task_ = spawn(&Saver::store_bases);
-  update([&] {
-    bases_.push_back({.step = step, .part = std::move(part)});
-    is_storing_base_ = true;
-  });
-}
-
-bool Saver::is_storing_base() {
-  const std::lock_guard lock(mutex_);
-  return is_storing_base_;
-}
-
 std::size_t Saver::backlog_bytes() {
   const std::lock_guard lock(mutex_);
   return backlog_bytes_;
@@ -126,7 +113,7 @@ void Saver::await_commit(Step step) {
 }
 
 Counts Saver::finish() {
-  await(simulation, [&] { return final_counts_ && !is_storing_base_; });
+  await(simulation, [&] { return final_counts_.has_value(); });
   stop_tasks();
   if (error_) std::rethrow_exception(error_);
   return *final_counts_;
@@ -156,7 +143,6 @@ void Saver::stop_tasks() {
   update([&] { stopping_ = true; });
   record_.stop_scrubbing();
   tasks_.clear();
-  base_task_.reset();
 }
 
 void Saver::pack_jobs() {
@@ -278,7 +264,7 @@ void Saver::commit(Commit commit) {
       store_link(context_, *job.link, job.step, job.chain, copying.window);
       link_time_ = scheduler.now() - began;
     }
-    if (job.fresh) store_base(context_, *job.fresh, job.step);
+    if (job.fresh) store_fresh_link(context_, *job.fresh, job.step);
     holders = context_.ring.layout_for(chain).holders(context_.sites);
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
@@ -313,7 +299,7 @@ void Saver::commit(Commit commit) {
 
   const Counts counts = sum_over_processes(context_, commit.counts);
   // All have their files by now, and a crash after the mark could not make up for this.
-  if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, job.base, chain});
+  if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, {}, chain});
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
   declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt);
@@ -321,7 +307,7 @@ void Saver::commit(Commit commit) {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
-  if (stored) retention_.keep({*stored, is_brief, anchor, job.base, chain, holders});
+  if (stored) retention_.keep({*stored, is_brief, anchor, {}, chain, holders});
   if (!job.ends_run) return settle(job.step);
   remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
   remove_earlier_probes(context_);
@@ -337,14 +323,6 @@ void Saver::lay_link(const SaveJob& job) {
 void Saver::settle(Step step) {
   context_.communicator.barrier(checkpoint_channel);
   update([&] { settled_step_ = step; });
-}
-
-void Saver::store_bases() {
-  while (await(base_storer, [&] { return !bases_.empty(); })) {
-    const SaveJob job = pop(bases_);
-    store_base(context_, *job.part, job.step);
-    update([&] { is_storing_base_ = false; });
-  }
 }
 
 }  // namespace spikemux::checkpoint

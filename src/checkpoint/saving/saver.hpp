@@ -3,8 +3,8 @@
 //   simulation -> packer -> collector   spikes, to the keepers of the record
 //                        -> committer   parts, with the spikes that the collector has not yet delivered
 //
-// A fourth syncs bases, and on a site's leader a fifth reads the record back. So a slow checkpoint does not
-// hold up the record, nor a slow keeper the checkpoint.
+// On a site's leader, a fourth reads the record back. So a slow checkpoint does not hold up the record, nor a
+// slow keeper the checkpoint.
 #pragma once
 
 #include <array>
@@ -31,7 +31,6 @@ struct SaveJob {
   Chain chain = {};                        ///< That which ends with the `link`.
   Totals totals = {};                      ///< Since the epoch began.
   Digest history = 0;                      ///< On rank 0, with a `part`: Simulation::history().
-  std::optional<CheckpointId> base = {};   ///< The newest that all processes have stored.
   bool sends_link_apart = false;           ///< The `part` does not build on the `link`.
   bool ends_run = false;
   bool finishes = false;       ///< That end is no stop, so the first site must get all of the record.
@@ -52,9 +51,6 @@ class Saver {
 
   /// Waits only if the disks or the network have fallen far behind. All processes submit at the same steps.
   void submit(SaveJob job);
-  /// `part` has all its items. Only while no other base is being stored.
-  void submit_base(Step step, std::unique_ptr<PartWriter> part);
-  bool is_storing_base();
   /// Of this process's record that has not reached the keepers.
   std::size_t backlog_bytes();
   /// Puts off what only tidies up: all now wait for the last jobs.
@@ -77,7 +73,7 @@ class Saver {
   std::exception_ptr fail(const std::exception_ptr& cause);
 
  private:
-  enum TaskName { simulation, packer, committer, collector, base_storer, task_count };
+  enum TaskName { simulation, packer, committer, collector, task_count };
 
   struct PackedSteps {
     Step last = 0;
@@ -121,7 +117,6 @@ class Saver {
   void lay_link(const SaveJob& job);
   void settle(Step step);
   bool is_ending();
-  void store_bases();
 
   const Context& context_;
   const std::uint64_t recoveries_;
@@ -143,8 +138,6 @@ class Saver {
   std::mutex mutex_;  // for the fields below
   std::deque<SaveJob> jobs_;
   std::deque<Commit> commits_;
-  std::deque<SaveJob> bases_;
-  bool is_storing_base_ = false;
   std::deque<PackedSteps> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;    // with the samples of `jobs_`
   Step collected_step_;
@@ -155,7 +148,6 @@ class Saver {
   std::exception_ptr error_;
 
   std::vector<std::unique_ptr<Task>> tasks_;
-  std::unique_ptr<Task> base_task_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -86,7 +86,7 @@ struct State {
 
 /// With so many checkpoints of --keep-every, which each hold on to all that they build on.
 double state_bytes(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
-                   const State& state, bool is_branch, double kept) {
+                   const State& state, bool is_branch, double kept, double gap_ms) {
   const bool is_automatic = settings.weights == Replayable::automatic;
   const bool are_all_whole = state.weights == 0 || !sim::can_replay(model) ||
                              settings.weights == Replayable::copied || settings.checkpoints_per_cycle == 1 ||
@@ -94,11 +94,10 @@ double state_bytes(const sim::Model& model, const Settings& settings, const sim:
                              (is_automatic && plan.weight_bytes < least_sliced_bytes / margin);
   const double kept_whole = kept * state.whole_files * state.whole();
   if (are_all_whole) return state.whole_checkpoints() + kept_whole;
-  if (settings.weights_every_ms > 0)  // two bases, and briefs that build on two whole checkpoints
-    return 2 * state.whole() + 2 * state.anchor() + 3 * state.whole_files * state.rest +
-           kept * (state.whole() + state.anchor() + state.whole_files * state.rest);
 
-  const double cycle = settings.checkpoints_per_cycle;
+  const double cycle = settings.weights_every_ms > 0
+                           ? std::clamp(settings.weights_every_ms / gap_ms, 1.0, 1 / least_link)
+                           : settings.checkpoints_per_cycle;
   const double widest = widest_slice(model);  // A link has whole slices.
   const double chain = is_automatic ? state.chain(1 / least_link, std::max(usual_link, widest))
                                     : state.chain(cycle, std::min(1.0, 1 / cycle + widest));
@@ -147,7 +146,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
                     .rest = processes * (rest + file_bytes),
                     .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
   const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
-  const double states = state_bytes(model, settings, plan, state, use.is_branch, kept) +
+  const double states = state_bytes(model, settings, plan, state, use.is_branch, kept, gap_ms) +
                         (use.is_branch ? state.anchor() : 0) +
                         (3 + kept) * state.whole_files * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));

@@ -48,10 +48,6 @@ Stored stored_states(const Settings& settings, const CheckpointPolicy& policy, c
     return stored;
   }
   stored.add(saves * std::min(disks, 2U), plan.checkpoint_bytes - plan.weight_bytes);
-  if (settings.weights_every_ms > 0) {
-    stored.add(std::min(saves, model_ms / settings.weights_every_ms), plan.checkpoint_bytes);
-    return stored;
-  }
   // A slice is half a cycle old on average.
   const auto cycles_for = [&](Duration replay) {
     return std::min(saves, hour_s * replay_share / (2 * to_seconds(replay)));
@@ -60,6 +56,10 @@ Stored stored_states(const Settings& settings, const CheckpointPolicy& policy, c
     const double links = std::min(saves, cycles * links_of_a_cycle);
     if (links > 0) stored.add(copies * links, plan.weight_bytes * cycles / links);
   };
+  if (settings.weights_every_ms > 0) {
+    add_links(2, std::min(saves, model_ms / settings.weights_every_ms), most_links);
+    return stored;
+  }
   if (!is_automatic) {
     add_links(2, saves / settings.checkpoints_per_cycle, settings.checkpoints_per_cycle);
     return stored;
