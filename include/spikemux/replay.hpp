@@ -50,6 +50,15 @@ class SpikeTrains {
   std::vector<ByteView> trains_;
 };
 
+/// Fresh slices that only some sources have, as after a machine is lost. Their state in those slices need not
+/// be brought forward to `step`, since it can be loaded there.
+struct Shortcut {
+  Step step = 0;
+  Slices slices = 0;
+  std::function<bool(SourceId)> has;  ///< For this process's sources, from any worker.
+  ItemReader* items = nullptr;        ///< Those of Replayer::save_slices().
+};
+
 /// What gives the replayable state of `step`. Slices that were stored at different steps are replayed in
 /// *stages*, each from one of those steps to the next. Otherwise there is one stage. A stage may have no
 /// steps.
@@ -71,6 +80,9 @@ struct Past {
   /// collective.
   std::function<bool(SourceId)> has_stayed = {};
   ItemReader* present = nullptr;
+  /// All that come after `base_step`, oldest first. A result of next_spikes() ends at each one's step.
+  /// Ignoring them gives the same state.
+  std::span<const Shortcut> shortcuts = {};
 };
 
 /// What an application adds to its Simulation if much of its state is an exact function of an earlier state
@@ -106,6 +118,8 @@ class Replayer {
 
   /// Alike on all processes. Without slices, a run keeps its replay short with whole checkpoints.
   virtual bool has_slices() const { return false; }
+  /// Alike on all processes. If it uses Past::shortcuts, slices need to be sent less often.
+  virtual bool takes_shortcuts() const { return false; }
   /// Roughly the size of each slice on this process, if they may differ much. It is asked once in an epoch.
   virtual std::vector<std::uint64_t> slice_bytes() { return {}; }
   /// One item for each source, with these slices and whatever else replay() needs. Only that gets them.

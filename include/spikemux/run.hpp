@@ -151,8 +151,8 @@ struct CheckpointPolicy {
   Step keep_period = 0;
   /// What a fault should cost at most, where the policy leaves the choice. A longer time spares saving.
   Duration longest_recovery = std::chrono::seconds(120);
-  /// For an application that may go on without a machine. Otherwise a lost disk must be filled anew, and
-  /// slices are sent so rarely that their replay takes as long as that.
+  /// For an application that may go on without a machine, whose replay the others then share. Otherwise a
+  /// lost disk must be filled anew, and slices are sent so rarely that their replay takes as long as that.
   bool may_evict = false;
   /// On several disks, so many of the oldest slices also go into each checkpoint as fresh ones. With 0,
   /// enough do to recover within a minute if no disk is lost. They take only spare room.

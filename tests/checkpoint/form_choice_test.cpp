@@ -23,10 +23,12 @@ struct SizedHost final : Replayer {
   void make_whole(ItemReader& /*brief*/, ItemWriter& /*whole*/) override { FAIL(); }
 
   bool has_slices() const override { return is_sliced; }
+  bool takes_shortcuts() const override { return has_shortcuts; }
   std::vector<std::uint64_t> slice_bytes() override { return shares; }
 
   std::uint64_t bytes = 0;
   bool is_sliced = false;
+  bool has_shortcuts = false;
   std::vector<std::uint64_t> shares;
 };
 
@@ -152,6 +154,37 @@ TEST_F(Forms, SendSlicesAsRarelyAsALostDiskAndTheUserAllow) {
   }
 }
 
+TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSlices) {
+  host.is_sliced = true;
+  policy.may_evict = true;
+  struct Case {
+    Machine disks;
+    bool has_shortcuts;
+    double room;  // in times the weights
+    Duration replay;
+  };
+  for (const auto& [disks, has_shortcuts, room, replay] :
+       {Case{8, true, 9, 256s}, Case{4, true, 9, 135s}, Case{8, false, 9, 80s}, Case{8, true, 4.2, 80s}}) {
+    const checkpoint::Context many{
+        communicator, disk, "unused", context.placement, 1, 0, make_machines(disks, disks)};
+    host.has_shortcuts = has_shortcuts;
+    host.bytes = 8'700'000'000;
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    choice.emplace(many, policy, host, checkpoint::StartingPoint());
+    while (step < 5000) {
+      double fresh = 0;
+      for (const checkpoint::Link& link : choice->chain().fresh) fresh += std::popcount(link.slices);
+      disk.room = static_cast<std::uint64_t>(8.7e9 * (room - (2 * kept_slices() + fresh) / slice_count));
+      after(9s);
+      choice->on_saved(3s);
+      choice->on_link_stored(2s * std::popcount(choice->chosen_slices()));
+    }
+    EXPECT_NEAR(choice->expected_replay() / 1.0s, replay / 1.0s, replay / 6.0s) << disks << " " << room;
+    EXPECT_FALSE(choice->chain().fresh.empty());
+    choice.reset();
+  }
+}
+
 TEST_F(Forms, KeepTheReplayAndTheRoomBoundedWithLinksThatAreSentApart) {
   host.is_sliced = true;
   policy = {.may_evict = true};
@@ -165,7 +198,7 @@ TEST_F(Forms, KeepTheReplayAndTheRoomBoundedWithLinksThatAreSentApart) {
       choice->on_link_sent(1s * sent);
     }
     choice->on_simulated(9s);
-    choice->choose(step += 9, log, false, false, 0);
+    choice->choose(step += 9, log, false, 0);
     ASSERT_EQ(choice->chosen_slices(), 0U);
     if (choice->sending()) {
       ASSERT_LT(std::popcount(choice->sending()->links.back().slices), free);
@@ -186,7 +219,7 @@ TEST_F(Forms, AreNotWholeOnANetworkThatIsTooSlowEvenForALink) {
       log = checkpoint::SpikeLog(context.placement, 0, step);
     }
     choice->on_simulated(9s);
-    ASSERT_EQ(choice->choose(step += 9, log, false, false, 0), brief) << save;
+    ASSERT_EQ(choice->choose(step += 9, log, false, 0), brief) << save;
     const Duration copying = 1s * std::popcount(choice->chosen_slices());
     choice->on_saved(copying);
     choice->on_link_stored(copying);

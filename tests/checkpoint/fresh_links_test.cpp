@@ -78,8 +78,59 @@ TEST_F(FreshLinks, AreNotNeededAfterALostDisk) {
   std::filesystem::remove_all(folder(1));
   const Outcome outcome = finish(3, 3, 400);
   EXPECT_EQ(outcome.starts, std::vector<Step>{400});
-  EXPECT_THAT(disk.list(bases(0)), testing::IsEmpty());
   EXPECT_EQ(finish(3, 3, 420).result.replayed_steps, 300U);
+}
+
+TEST_F(FreshLinks, ServeAnotherNumberOfProcesses) {
+  finish(3, 3, 400);
+  EXPECT_LE(finish(4, 4, 420).result.replayed_steps, 80U);
+}
+
+/// The first of four machines is evicted, and the others keep their sources.
+class FreshLinksInAnEviction : public FreshLinks, public testing::WithParamInterface<Rank> {
+ protected:
+  FreshLinksInAnEviction() {
+    model.sources = 48;
+    finish(4 * each_, 4, 400);
+    std::filesystem::remove_all(folder(0));
+    left_out = {{0, "evicted"}};
+    folder_of = [](Machine machine) { return machine + 1; };
+    placement_for = [this](Rank processes) {
+      return Placement::custom(model.sources, processes, [=, this](SourceId id) {
+        return is_adopted(id) ? id / 8 % processes : id % (4 * each_) - each_;
+      });
+    };
+    on_shortcut = [this](SourceId id, Slices slices) { skipped.at(id) |= slices; };
+  }
+
+  bool is_adopted(SourceId id) const { return id % (4 * each_) < each_; }
+  Outcome go_on(Step step) { return finish(3 * each_, 3, step); }
+
+  std::array<std::atomic<Slices>, 48> skipped{};
+
+ private:
+  Rank each_ = GetParam();
+};
+
+INSTANTIATE_TEST_SUITE_P(ProcessesOfAMachine, FreshLinksInAnEviction, testing::Values(1, 2));
+
+TEST_P(FreshLinksInAnEviction, GiveShortcutsToAllSourcesThatStayAlsoInTheNextRecovery) {
+  for (int recovery = 0; recovery < 2; ++recovery) {
+    EXPECT_EQ(go_on(400).starts, std::vector<Step>{400});
+    for (SourceId id = 0; id < model.sources; ++id)
+      EXPECT_EQ(std::popcount(skipped[id].exchange(0)) >= 56, !is_adopted(id)) << id;
+  }
+}
+
+TEST_P(FreshLinksInAnEviction, MakeWayIfTheCopiesNeedTheirRoom) {
+  // Each of four disks held a half of the links, and one of three may get them all.
+  std::uint64_t held = 0;
+  for (const Path& file : files_in(folder(0) / "checkpoints/slices", ".state"))
+    held += std::filesystem::file_size(file);
+  disk.room = held;
+  EXPECT_EQ(go_on(400).starts, std::vector<Step>{400});
+  for (const Slices each : skipped) EXPECT_EQ(each, 0U);
+  EXPECT_THAT(files_in(bases(0), ".state"), testing::IsEmpty());
 }
 
 TEST_F(FreshLinks, AreNotNeededIfAllAreDamaged) {

@@ -34,6 +34,7 @@ class Toy final : public PortionedSimulation, Replayer {
         states_(placement_.count_on(rank_)) {}
 
   std::function<void()> before_load = [] {};
+  std::function<void(SourceId, Slices)> on_shortcut = [](SourceId, Slices) {};
 
   Digest connect() override { return mix(model_.seed + (max_step - model_.kicked_from)); }
 
@@ -109,7 +110,17 @@ class Toy final : public PortionedSimulation, Replayer {
 
   void replay(const Past& past) override {
     if (past.base != nullptr) load(past.base_step, *past.base);
-    while (past.next_spikes() != nullptr) continue;
+    std::span<const Shortcut> ahead = past.shortcuts;
+    while (const SpikeTrains* spikes = past.next_spikes()) {
+      if (ahead.empty() || ahead.front().step != spikes->steps().last) continue;
+      Bytes item;
+      for (std::uint32_t index = 0; index < states_.size(); ++index) {
+        if (!ahead.front().has(source(index))) continue;
+        ahead.front().items->read(source(index), item);
+        on_shortcut(source(index), ahead.front().slices);
+      }
+      ahead = ahead.subspan(1);
+    }
   }
 
   void make_whole(ItemReader& brief, ItemWriter& whole) override {

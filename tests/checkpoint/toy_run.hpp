@@ -114,6 +114,7 @@ class ToyRun : public testing::Test {
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
+  std::function<void(SourceId, Slices)> on_shortcut = [](SourceId, Slices) {};
   std::function<bool(Rank, Step)> wants_stop = [](Rank, Step) { return false; };
   std::function<void(const std::string&)> on_witness_away = [](const std::string&) {};
   WatchedDisk::Hook before_disk = [](std::string_view, const Path&) {};
@@ -177,6 +178,7 @@ class ToyRun : public testing::Test {
     options.record = record_policy;
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
+    toy.on_shortcut = on_shortcut;
     Observer observer(*this, communicator, outcome);
     before_run(communicator);
     try {

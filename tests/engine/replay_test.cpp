@@ -182,6 +182,22 @@ class Replaying : public testing::Test {
     return replayed;
   }
 
+  /// Each layout is left after a lost disk, once for one with as many processes, and once for fewer.
+  void take_shortcuts() {
+    period = 200;
+    slices_at_once = 5;
+    fresh_at_once = 17;
+    const std::vector<Layout> layouts = {
+        {.processes = 4},
+        {.processes = 4, .threads = 3, .workers = 3, .sharing = Sharing::by_source},
+        {.processes = 3, .threads = 2, .workers = 2, .delivery = {.block_neurons = 5, .own_row_ns = 0}},
+        {.processes = 2, .threads = 2, .workers = 2, .delivery = {.block_neurons = 5, .own_row_ns = 1e30}}};
+    for (Step step = 0; const Layout& layout : layouts) {
+      std::filesystem::remove_all(scratch.path() / std::to_string(std::min<Rank>(layout.processes, 3)));
+      run_to(step += 1001, layout, 0);
+    }
+  }
+
   Digest exported_digest() const {
     Digest sum = 0;
     for (const SynapseType type : {1, 3, 4}) {
@@ -383,6 +399,13 @@ TEST_P(ReplayingRules, TakesUpFreshSlicesBetweenSentOnes) {
     EXPECT_LE(run_to(step += 1201, layout, 0), longest_replay);
   }
 }
+
+TEST_P(ReplayingRules, TakesShortcutsForTheNeuronsThatStayOnTheirDisks) {
+  model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
+  take_shortcuts();
+}
+
+TEST_F(Replaying, TakesShortcutsWithPairStdp) { take_shortcuts(); }
 
 TEST_F(Replaying, GoesOnFromSlicesToWholeCheckpointsAndBack) {
   for (Step step = 0; const Step base_period : {0, 1000, 0, 1000}) {

@@ -170,6 +170,14 @@ void Host::replay(const Past& past) {
   std::vector<Step> steps;
   for (witness_.on_replay(); const SpikeTrains* spikes = past.next_spikes(); witness_.on_replay()) {
     for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+      const auto is_ahead = [&](const Shortcut& each) {
+        return each.step >= spikes->steps().last && is_in(each.slices, ids_[i]) && each.has(ids_[i]);
+      };
+      if (const auto next = std::ranges::find_if(past.shortcuts, is_ahead); next != past.shortcuts.end()) {
+        if (next->step == spikes->steps().last)
+          neurons_[i].learned = read_neuron(*next->items, ids_[i]).learned;
+        continue;
+      }
       if (!is_in(past.needed, ids_[i]) || has_stayed(ids_[i])) continue;
       for (const SourceId source : model_.sources_of(ids_[i])) {
         spikes->read(source, steps);

@@ -131,8 +131,8 @@ void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
   ByteWriter(list).array(scratch);
 }
 
-LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range)
-    : communicator_(communicator), placement_(log.placement()), rest_(range) {
+LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range, std::span<const Shortcut> breaks)
+    : communicator_(communicator), placement_(log.placement()), rest_(range), breaks_(breaks) {
   const std::uint64_t bytes = all_reduce(communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
   const std::uint64_t turns =
       1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, placement_.sources()));
@@ -145,7 +145,11 @@ LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRa
 const SpikeTrains* LogGatherer::next() {
   trains_.reset();
   if (rest_.empty()) return nullptr;
-  const Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};
+  Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};
+  if (!breaks_.empty() && breaks_.front().step <= steps.last) {
+    steps.last = breaks_.front().step;
+    breaks_ = breaks_.subspan(1);
+  }
   rest_.after = steps.last;
   Bytes own;
   Bytes scratch;

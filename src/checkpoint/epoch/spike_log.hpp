@@ -87,8 +87,9 @@ class TrainCursor {
 /// Brings all processes' logs to each of them, some steps at a time.
 class LogGatherer {
  public:
-  /// Collective, as is next().
-  LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range);
+  /// Collective, as is next(). A turn ends at each of the `breaks`, which ascend. Keeps that span.
+  LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range,
+              std::span<const Shortcut> breaks = {});
   /// Null after the last.
   const SpikeTrains* next();
 
@@ -96,6 +97,7 @@ class LogGatherer {
   Communicator& communicator_;
   const Placement& placement_;
   StepRange rest_;
+  std::span<const Shortcut> breaks_;
   Step steps_at_once_;
   std::vector<TrainCursor> cursors_;
   std::optional<SpikeTrains> trains_;

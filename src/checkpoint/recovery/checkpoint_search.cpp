@@ -122,7 +122,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
                        ? find_replay_start(context, folders, {lost, id.step}, options.distrusted, observer)
                        : find_links(context, folders, parts.chain, options.distrusted, observer, lost);
       if (start && !parts.chain.empty()) {
-        start->fresh = find_fresh_links(context, folders, parts, options.distrusted, observer);
+        start->fresh = find_fresh_links(context, folders, parts, start->links, options.distrusted, observer);
         parts.chain.fresh = start->fresh.links;
       }
       if (start) {

@@ -26,7 +26,7 @@ struct CheckpointChoice {
   Step step() const { return id ? id->step : 0; }
   /// The step after which its replay begins.
   Step replays_after() const {
-    return parts.chain.empty() ? replay.step() : parts.chain.stops().front().link.id.step;
+    return parts.chain.empty() ? replay.step() : replay.fresh.stops(parts.chain).front().link.id.step;
   }
   bool is_stored_anew() const { return !parts.in_place || !replay.has_safe_anchor; }
 };

@@ -19,6 +19,10 @@ constexpr std::size_t write_bytes = 256 << 10;
   throw FormatError(fmt::format("two parts of a checkpoint hold source {}", id));
 }
 
+[[noreturn]] void refuse_unsaved(SourceId id) {
+  throw UsageError(fmt::format("no item was saved for source {}", id));
+}
+
 }  // namespace
 
 /// The items that have come to this process, of one or more stored states.
@@ -46,8 +50,7 @@ class MovedItems {
 
   void read(std::size_t state, SourceId id, Bytes& item) {
     const auto entry = std::ranges::lower_bound(indexes_[state], id, {}, &ItemEntry::id);
-    if (entry == indexes_[state].end() || entry->id != id)
-      throw UsageError(fmt::format("no item was saved for source {}", id));
+    if (entry == indexes_[state].end() || entry->id != id) refuse_unsaved(id);
     read_aheads_[state].read(input_.value(), *entry, item);
     if (item_checksum(id, item) != entry->checksum)
       throw Damage(input_->path(), fmt::format("the state of source {} has a wrong checksum", id));
@@ -115,6 +118,7 @@ OwnItems::OwnItems(const Context& context, const PartSurvey& parts, std::shared_
         refuse_twice(entry.id);
     }
   }
+  if (!moved_) return;
   for (const ItemEntry& entry : moved_->index(state_)) {
     if (reader_of_[placement_.index_of(entry.id)] != has_moved) refuse_twice(entry.id);
   }
@@ -124,8 +128,12 @@ void OwnItems::read(SourceId id, Bytes& item) {
   if (id >= placement_.sources() || placement_.rank_of(id) != rank_)
     throw UsageError(fmt::format("rank {} loads source {}, which is not its own", rank_, id));
   const std::uint8_t reader = reader_of_[placement_.index_of(id)];
-  reader == has_moved ? moved_->read(state_, id, item) : in_place_[reader].read(id, item);
+  if (reader != has_moved) return in_place_[reader].read(id, item);
+  if (!moved_) refuse_unsaved(id);
+  moved_->read(state_, id, item);
 }
+
+bool OwnItems::has_in_place(SourceId id) const { return reader_of_[placement_.index_of(id)] != has_moved; }
 
 const Counts& OwnItems::counts() const { return moved_->counts(); }
 

@@ -18,11 +18,13 @@ class OwnItems final : public ItemReader {
   /// Collective. Any two of one recovery differ in their purpose or in `nth`.
   OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
            std::size_t nth = 0);
-  /// For the `state`-th of those that `moved` has fetched.
+  /// For the `state`-th of those that `moved` has fetched. If that is null, it has only what is at hand.
   OwnItems(const Context& context, const PartSurvey& parts, std::shared_ptr<MovedItems> moved,
            std::size_t state);
 
   void read(SourceId id, Bytes& item) override;
+  /// Whether it reads that own source's item where it lies.
+  bool has_in_place(SourceId id) const;
   std::optional<Step> anchor() const { return anchor_; }
   /// After the first constructor. Over all processes, they add up to those of the parts.
   const Counts& counts() const;

@@ -198,7 +198,8 @@ PartSurvey read_headers(const Context& context, const SearchPath& folders, const
   };
   PartSurvey survey = take(list_for_examiners(context, folders, id, kind));
   const bool can_pass_on = context.sites.count() < context.communicator.size();
-  if (!survey.missing.empty() || !survey.has_foreign_suppliers || !can_pass_on) return survey;
+  const bool is_of_use = survey.missing.empty() || kind == StateKind::base;
+  if (!is_of_use || !survey.has_foreign_suppliers || !can_pass_on) return survey;
   std::map<Rank, Bytes> passed_on;
   std::erase_if(files, [&](const PartFile& file) {
     if (!file.heir || file.folder.of_origin || context.sites.of(*file.heir) != context.site()) return false;

@@ -27,8 +27,8 @@ struct PartPlace {
 
 /// Equal on all processes, but for the paths and `own_sources`.
 struct PartSurvey {
-  std::vector<Rank>
-      missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` and `chain` count.
+  std::vector<Rank> missing;  ///< The parts that no disk holds intact. If there are any, only `anchor`,
+                              ///< `chain` and `supplied` count.
   Step needs_record_through = 0;
   std::optional<Step> anchor;                  ///< If the checkpoint is brief.
   std::optional<std::uint64_t> grown_sources;  ///< All that it has, if the application adds some.

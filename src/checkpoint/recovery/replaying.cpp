@@ -10,7 +10,7 @@ namespace {
 SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItems* base, ItemReader& logged,
                       Step anchor) {
   SpikeLog log(context.placement, context.rank(), anchor, logged);
-  LogGatherer gatherer(context.communicator, log, {past.base_step, past.step});
+  LogGatherer gatherer(context.communicator, log, {past.base_step, past.step}, past.shortcuts);
   std::optional<WithoutTrains> sliced;
   past.base = base;
   if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);
@@ -21,25 +21,50 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItem
   return log;
 }
 
+/// The fresh links that lack parts, as far as this process has its own items in them.
+class PartialLinks {
+ public:
+  PartialLinks(const Context& context, const FreshSurvey& fresh) {
+    for (const Link& link : fresh.links) {
+      if (fresh.parts_of(link).missing.empty()) continue;
+      OwnItems& own = files_.emplace_back(context, fresh.parts_of(link), nullptr, 0);
+      all_.push_back({link.id.step, link.slices, std::bind_front(&OwnItems::has_in_place, &own),
+                      &items_.emplace_back(own)});
+    }
+  }
+
+  std::span<const Shortcut> after(Step step) const {
+    return {std::ranges::upper_bound(all_, step, {}, &Shortcut::step), all_.end()};
+  }
+
+ private:
+  std::deque<OwnItems> files_;
+  std::deque<WithoutTrains> items_;
+  std::vector<Shortcut> all_;
+};
+
 /// Holds two links at a time: one for its slices, and the next for its spikes.
 SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief, StepRange logged,
                       const Chain& kept, const ReplayStart& start, const LinkFiles& links) {
   if (!host.has_slices())
     throw InputError("the checkpoint is stored in slices, which this program cannot replay");
   const Step step = logged.last;
-  const std::vector<Stop> stops = kept.stops();
+  const std::vector<Stop> stops = start.fresh.stops(kept);
   const Chain chain = chain_of(stops);
   std::vector<PartSurvey> surveys;
   surveys.reserve(stops.size());
   for (const Stop& stop : stops)
-    surveys.push_back((stop.is_fresh ? start.fresh.parts : start.links).at(stop.nth));
+    surveys.push_back(stop.is_fresh ? start.fresh.parts_of(stop.link) : start.links.at(stop.nth));
   const LinkFiles files = [&](std::size_t nth) {
     return stops[nth].is_fresh ? surveys[nth] : links(stops[nth].nth);
   };
   ChainItems stored(context, step, chain, surveys, files);
+  const PartialLinks partial(context, start.fresh);
   std::unique_ptr<OwnItems> base = stored.open(0);
   const auto replay_up_to = [&](std::size_t nth, ItemReader& items, Step anchor) {
-    return replay_stage(context, host, chain.stage(nth - 1, step), base.get(), items, anchor);
+    Past past = chain.stage(nth - 1, step);
+    past.shortcuts = partial.after(past.base_step);
+    return replay_stage(context, host, std::move(past), base.get(), items, anchor);
   };
   for (std::size_t nth = 1; nth < chain.links.size(); ++nth) {
     std::unique_ptr<OwnItems> next = stored.open(nth);

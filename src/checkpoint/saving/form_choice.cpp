@@ -24,6 +24,8 @@ constexpr int least_width = 4;
 constexpr int spare_margin = 2 * least_width;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
 constexpr int most_owed_width = 12;
+/// More machines share a lost one's replay no better, since shards are coarse and all rows are passed.
+constexpr Machine most_adopters = 7;
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
 /// for ...
 constexpr std::uint64_t replayable_per_log_byte = 16;
@@ -112,6 +114,7 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, R
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
       takes_slices_(host.has_slices()),
+      takes_shortcuts_(host.takes_shortcuts()),
       own_bytes_(takes_slices_ ? bytes_by_slice(host) : std::vector<std::uint64_t>()),
       sizes_(takes_slices_ ? sizes_of_slices(context, own_bytes_) : SliceSizes({})),
       least_width_(std::clamp(static_cast<int>(std::lround(sizes_.widest())), least_width, slice_count / 2)),
@@ -242,9 +245,9 @@ Step FormChoice::fresh_age(Step step) const {
 }
 
 void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
-  keeps_fresh_ = may_keep_fresh() && votes.has_room_for_fresh != 0;
-  if (!keeps_fresh_) stored_.fresh.clear();
-  if (!keeps_fresh_ || ends_run) return;
+  fresh_room_ = may_keep_fresh() ? votes.fresh_room : FreshRoom::none;
+  if (fresh_room_ == FreshRoom::none) stored_.fresh.clear();
+  if (fresh_room_ == FreshRoom::none || ends_run) return;
   const double given = policy_.fresh_at_once;
   fresh_ = choose_fresh_slices(stored_, sizes_, step,
                                given > 0 ? FreshLimits{0, given, given}
@@ -255,8 +258,16 @@ void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
 
 /// With fresh links, only a lost disk has this replay, and it goes on while the new disk is filled.
 Duration FormChoice::allowed_replay() const {
-  if (!keeps_fresh_ || policy_.may_evict) return longest_replay_;
-  return std::clamp(2 * copying_time_.value(), longest_replay_, 4 * longest_replay_);
+  if (fresh_room_ == FreshRoom::none) return longest_replay_;
+  Duration allowed = 2 * copying_time_.value();
+  if (policy_.may_evict) {
+    if (!takes_shortcuts_ || fresh_room_ != FreshRoom::also_in_an_eviction) return longest_replay_;
+    // All others share the lost machine's replay, and each adds that of its own fresh links.
+    const Machine adopters = std::min(context_.sites.count() - 1, most_adopters);
+    allowed =
+        std::min(allowed, (longest_replay_ - quick_replay(build_, longest_period(policy_) / 2)) * adopters);
+  }
+  return std::clamp(allowed, longest_replay_, 4 * longest_replay_);
 }
 
 void FormChoice::on_link_stored(Duration time) {
@@ -323,8 +334,14 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   for (const Link& link : stored_.fresh) kept_fresh += own_part * sizes_.width_of(link.slices);
   const double widest = std::max({most_owed_width, least_width_, given_count(0), policy_.fresh_at_once});
   const double for_chain = 2 * least_width_ + spare_margin;
-  const bool for_fresh = spare >= for_chain + own_part * widest &&
-                         spare + kept_fresh >= for_chain + own_part * (slice_count + 2 * widest);
+  // What a disk holds after one is evicted. Of an even number, the opposite one can then take no copies.
+  const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
+  const double beside_fresh = spare + kept_fresh - for_chain - own_part * (slice_count + 2 * widest);
+  FreshRoom for_fresh = FreshRoom::none;
+  if (spare >= for_chain + own_part * widest && beside_fresh >= 0) {
+    const bool can_grow = beside_fresh >= (growth - 1) * (slice_count + 2 * least_width_);
+    for_fresh = can_grow ? FreshRoom::also_in_an_eviction : FreshRoom::until_a_loss;
+  }
   if (given_count(0) > 0) {
     Room room = room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
     room.for_fresh_links = for_fresh;
@@ -339,9 +356,7 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width =
       spare < needed ? 0 : std::max<double>(least_width_, std::min((spare + kept_fresh) / 4, utmost));
-  // Unless they are owed, they leave all that it takes to go on without one disk. Of an even number, the
-  // opposite one can then take no copies.
-  const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
+  // Unless they are owed, they leave all that it takes to go on without one disk.
   const double unowed = std::max<double>(least_width_, ((spare + slice_count) / growth - slice_count) / 2);
   const auto in_slices = [](double count) {
     return static_cast<int>(std::clamp<double>(count, 0, slice_count));
@@ -386,7 +401,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
       .fitting_width = room.width,
       .utmost_width = room.utmost_width,
       .fresh_age = fresh_age(step),
-      .has_room_for_fresh = room.for_fresh_links ? 1 : 0,
+      .fresh_room = room.for_fresh_links,
       .copying_time = std::max(copying_time_.value(), last_copying_time_)};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {
@@ -399,7 +414,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
                                     std::min(a.fitting_width, b.fitting_width),
                                     std::min(a.utmost_width, b.utmost_width),
                                     std::min(a.fresh_age, b.fresh_age),
-                                    std::min(a.has_room_for_fresh, b.has_room_for_fresh),
+                                    std::min(a.fresh_room, b.fresh_room),
                                     std::max(a.copying_time, b.copying_time)};
                       })[0];
 }

@@ -83,6 +83,9 @@ class FormChoice {
   Duration excessive_recovery_of_a_disk() const;
 
  private:
+  /// For how long a disk can keep fresh links.
+  enum class FreshRoom { none, until_a_loss, also_in_an_eviction };
+
   /// What the processes have found together. See SliceSizes for widths.
   struct Votes {
     std::uint64_t log_bytes;
@@ -92,7 +95,7 @@ class FormChoice {
     int fitting_width;
     int utmost_width;
     Step fresh_age;
-    int has_room_for_fresh;
+    FreshRoom fresh_room;
     Duration copying_time;  ///< For all slices.
   };
 
@@ -102,7 +105,7 @@ class FormChoice {
     int unowed_width = slice_count;  ///< For slices that are merely cheap.
     bool for_whole_checkpoints = true;
     int utmost_width = slice_count;  ///< A link has whole slices, so it may be wider than was meant.
-    bool for_fresh_links = true;
+    FreshRoom for_fresh_links = FreshRoom::also_in_an_eviction;
   };
 
   Votes vote(Step step, const SpikeLog& log, Room room) const;
@@ -133,6 +136,7 @@ class FormChoice {
   const CheckpointPolicy& policy_;
   const std::uint64_t replayable_bytes_;
   const bool takes_slices_;
+  const bool takes_shortcuts_;
   const std::vector<std::uint64_t> own_bytes_;  // by slice
   const SliceSizes sizes_;
   const int least_width_;
@@ -149,9 +153,9 @@ class FormChoice {
   Duration simulated_{};  // since timed_step_
   Duration unsaved_{};    // simulated since the last checkpoint
   Slices fresh_ = 0;
-  bool keeps_fresh_ = false;
-  Step timed_step_;  // the later of the anchor and the epoch's start
-  Chain stored_;     // what the next checkpoint would build on
+  FreshRoom fresh_room_ = FreshRoom::none;  // also if it keeps none
+  Step timed_step_;                         // the later of the anchor and the epoch's start
+  Chain stored_;                            // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one

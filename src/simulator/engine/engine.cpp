@@ -143,6 +143,7 @@ class Engine::Impl final : public Replayer {
     return has_declared_rule ? stats().deliver * 5 / 4 : stats().deliver * 3 / 4;
   }
   bool has_slices() const override { return true; }
+  bool takes_shortcuts() const override { return true; }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices, true); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }

@@ -18,6 +18,15 @@ struct LearningRow {
   LearnedWeights weights;
   const SourceTrace* trace =
       nullptr;  ///< Its source's present one. Only in the engine, and with a modulator.
+
+  LearningRow part(std::size_t first, std::size_t count) const {
+    return {type,
+            source,
+            targets.subspan(first, count),
+            delays.subspan(first, count),
+            {&weights[first], weights.stride},
+            trace};
+  }
 };
 
 /// Rows of so many consecutive sources may come in any order, and each source is prepared about once.

@@ -175,6 +175,9 @@ class WeightLists {
   std::vector<double*> starts_;  // by worker
 };
 
+constexpr auto into_list = [](WeightInRecord in_store, double& in_list) { in_list = in_store.value; };
+constexpr auto into_store = [](WeightInRecord& in_store, double in_list) { in_store.value = in_list; };
+
 /// Calls turn(lists) for one part of the neurons after another, or else `visit` with empty lists.
 template <class Turn>
 void in_turns(Network& network, Workers& workers, Slices slices, LargeArray<double>& room,
@@ -204,7 +207,7 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
                           LargeArray<double>* kept_room) {
   LargeArray<double> room;
   in_turns(network, workers, slices, kept_room != nullptr ? *kept_room : room, take, [&](auto& lists) {
-    lists.for_each_weight([](WeightInRecord in_store, double& in_list) { in_list = in_store.value; });
+    lists.for_each_weight(into_list);
     lists.for_each_list(take);
   });
 }
@@ -237,7 +240,16 @@ void write_learned_weights(Network& network, Workers& workers, const WeightList&
   LargeArray<double> room;
   in_turns(network, workers, slices, kept_room != nullptr ? *kept_room : room, fill, [&](auto& lists) {
     lists.for_each_list(fill);
-    lists.for_each_weight([](WeightInRecord& in_store, double in_list) { in_store.value = in_list; });
+    lists.for_each_weight(into_store);
+  });
+}
+
+void change_learned_weights(Network& network, Workers& workers, const WeightList& change, Slices slices,
+                            LargeArray<double>& room) {
+  in_turns(network, workers, slices, room, change, [&](auto& lists) {
+    lists.for_each_weight(into_list);
+    lists.for_each_list(change);
+    lists.for_each_weight(into_store);
   });
 }
 

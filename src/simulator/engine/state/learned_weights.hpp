@@ -22,6 +22,9 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
                           Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill,
                            Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
+/// A list that is left as it is keeps its weights.
+void change_learned_weights(Network& network, Workers& workers, const WeightList& change, Slices slices,
+                            LargeArray<double>& room);
 /// Visits each neuron with an empty list, for brief items.
 void skip_learned_weights(const Network& network, Workers& workers, const WeightList& visit);
 

@@ -101,28 +101,6 @@ void load_factors(Network& network, Workers& workers, const Past& past, ReplayTa
   });
 }
 
-/// By position, whether a move has brought the neuron here. Empty in any other replay.
-std::vector<std::uint8_t> arrivals_in(const Past& past, const Network& network) {
-  std::vector<std::uint8_t> has_arrived;
-  if (!past.has_stayed) return has_arrived;
-  for (const SourceId neuron : network.share().neurons())
-    has_arrived.push_back(past.has_stayed(neuron) ? 0 : 1);
-  return has_arrived;
-}
-
-void add_arrivals(const LearningRow& row, std::span<const std::uint8_t> has_arrived, RowReplayer& replayer) {
-  for (std::size_t first = 0, end = 0; first < row.targets.size(); first = ++end) {
-    while (end < row.targets.size() && has_arrived[row.targets[end]] != 0) ++end;
-    if (end == first) continue;
-    replayer.add({row.type,
-                  row.source,
-                  row.targets.subspan(first, end - first),
-                  row.delays.subspan(first, end - first),
-                  {&row.weights[first], row.weights.stride},
-                  row.trace});
-  }
-}
-
 }  // namespace
 
 void draw_first_weights(const Model& model, Network& network, Workers& workers) {
@@ -172,9 +150,9 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
   }
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
     load_factors(network, workers, past, targets);
-  if (is_last) list_room_ = {};
+  is_first ? shortcuts_.begin(network, workers, past) : shortcuts_.go_on(network, workers, past.shortcuts);
+  if (is_last && past.shortcuts.empty()) list_room_ = {};
   LearningRows rows(network, past.needed);
-  const std::vector<std::uint8_t> has_arrived = arrivals_in(past, network);
   std::vector<Interval> needed;
   while (const SpikeTrains* all = past.next_spikes()) {
     targets.tabulate_decays();
@@ -184,16 +162,17 @@ void WeightReplay::run_stage(Network& network, Communicator& communicator, Worke
       workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
       workers.run([&](Worker worker) {
         RowReplayer replayer(model, sources, targets, *spikes);
-        rows.pass(worker, [&](const LearningRow& row) {
-          past.has_stayed ? add_arrivals(row, has_arrived, replayer) : replayer.add(row);
-        });
+        rows.pass(worker, [&](const LearningRow& row) { shortcuts_.add_rest(row, replayer); });
         replayer.finish();
       });
       rows.rewind();
       if (spikes->steps().last < past.step || !is_last) needed = sources.pass(*spikes, past.needed, workers);
     }
+    shortcuts_.arrive_at(all->steps().last, network, workers, list_room_);
   }
-  if (!is_last) sources_.emplace(std::move(sources));
+  if (!is_last) return void(sources_.emplace(std::move(sources)));
+  list_room_ = {};
+  shortcuts_ = {};
 }
 
 void WeightReplay::make_whole(Network& network, Communicator& communicator, Workers& workers,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/engine/rows/network.hpp"
+#include "simulator/engine/state/shortcuts.hpp"
 #include "simulator/replay/replay_sources.hpp"
 
 namespace spikemux::sim {
@@ -24,6 +25,7 @@ class WeightReplay {
  private:
   Step step_ = 0;  // of the last stage
   std::optional<ReplaySources> sources_;
+  Shortcuts shortcuts_;
   LargeArray<double> list_room_;
 };
 
