@@ -159,7 +159,6 @@ def branch_with_a_gain(client: Client) -> Claims:
     yield Claim("learned weights are scaled", _weights(client, "still"), _weights(client, "warm", 0.5))
     client.do(f"branch warm --out whole --duration 300 {halved} --weights-every checkpoint")
     for end_ms, processes in ((110, 3), (150, 1), (220, 4), (300, 4)):
-        shutil.rmtree(client.root / "hops/checkpoints/bases", ignore_errors=True)
         options = f"--duration {end_ms} --processes {processes} --checkpoint-every 3"
         client.do(f"branch warm --out hops --resume {halved} {options}")
     yield Claim("`--resume` goes on", client.report("hops")["first_step"], 2200)

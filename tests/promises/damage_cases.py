@@ -45,9 +45,9 @@ def _prepare_machines(client: Client) -> None:
 
 
 def _run_with_brief_checkpoints(do: Callable[[str], object], folder: str) -> None:
-    """The folder gets an anchor, a base and two brief checkpoints."""
+    """The folder gets an anchor, a link and two brief checkpoints."""
     do(f"{RUN.replace('60', '9')} --out {folder} --processes 3")
-    do(f"resume {folder} --duration 60 --checkpoint-every 9 --weights-every 30")
+    do(f"resume {folder} --duration 60 --checkpoint-every 9 --weights-every 600")
 
 
 def _run_with_slices(do: Callable[[str], object], folder: str) -> None:
@@ -55,9 +55,9 @@ def _run_with_slices(do: Callable[[str], object], folder: str) -> None:
 
 
 def _newest_of_each_kind(client: Client, folder: str) -> list[Path]:
-    """Beside bases or slices, the files of each checkpoint, base and link are a kind of their own."""
+    """Beside slices, the files of each checkpoint and link are a kind of their own."""
     files = filter(Path.is_file, client.stored(folder, "*"))
-    is_brief = bool(client.stored(folder, "bases/*") or client.stored(folder, "slices/*"))
+    is_brief = bool(client.stored(folder, "slices/*"))
     return list({(is_brief and path.parent, re.sub(r"\d+", "", path.name)): path for path in files}.values())
 
 
@@ -95,7 +95,7 @@ def each_harm_on_each_disk(client: Client) -> Claims:
 def each_harm_on_each_disk_with_a_log(client: Client) -> Claims:
     _prepare_machines(client)
     _run_with_brief_checkpoints(lambda line: client.do_everywhere(line, 3), "disks/run{}")
-    yield Claim("there is a base", len(client.stored("disks/run0", "bases/*")), slice(1, 2))
+    yield Claim("there is a link", len(client.stored("disks/run0", "slices/*")), slice(1, 2))
     yield from _harm_each_disk(client)
 
 
@@ -128,7 +128,7 @@ def each_harm_on_the_only_disk(client: Client) -> Claims:
 def each_harm_on_the_only_disk_with_a_log(client: Client) -> Claims:
     _prepare(client)
     _run_with_brief_checkpoints(client.do, "disks/run")
-    yield Claim("there is a base", len(client.stored("disks/run", "bases/*")), slice(1, 2))
+    yield Claim("there is a link", len(client.stored("disks/run", "slices/*")), slice(1, 2))
     yield from _harm_the_only_disk(client)
 
 

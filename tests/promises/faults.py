@@ -124,20 +124,12 @@ class Faults:
             self._site.wait_for_the_end()
         self._resume_otherwise()
 
-    def lost_bases(self) -> None:
-        """Each machine's bases are removed, damaged or spared. Nothing is lost with a base, so no disk is."""
-        self.crash_all()
-        for machine in self._site.machines:
-            bases = machine.folder / "checkpoints" / "bases"
-            self._random.choice([self._damage, self._damage_all, _remove, lambda _: None])(bases)
-        self._site.boot_all()
-
     def damaged_log(self) -> None:
-        """One machine loses its bases and every checkpoint, its copies too, but keeps its record."""
+        """One machine loses its slices and every checkpoint, its copies too, but keeps its record."""
         self._crash("damaged_disk", lambda machine: self._damage_all(machine.folder / "checkpoints"))
 
     def fault_in_a_replay(self) -> None:
-        """A crash takes the bases, so that the replay is long. The second fault strikes once it is said."""
+        """The second fault strikes once the replay is announced."""
         self._crash_until_a_replay("crash", self._any_machine(), "checkpoints/bases")
         self._random.choice([self.kill, self.crash, self.pause])()
 

@@ -1,4 +1,4 @@
-"""Brief checkpoints, whose learned weights are replayed from a base or an anchor."""
+"""Brief checkpoints, whose learned weights are replayed from slices or an anchor."""
 
 import re
 import shutil
@@ -12,7 +12,7 @@ ANCHOR_STEP = 1042  # A burst is in flight.
 
 
 def _begin_with_an_anchor(client: Client, machines: int) -> None:
-    """The run is at 200 ms, with a whole checkpoint at the anchor and a base at 165 ms."""
+    """The run is at 200 ms, with a whole checkpoint at the anchor, and later links that lack some slices."""
     for line in (
         f"{RUN} --out run{{}} --duration {ANCHOR_STEP / 10} --processes 3 --weights-every checkpoint",
         "resume run{} --duration 200 --weights-every 160",
@@ -36,7 +36,7 @@ def replays_on_other_layouts(client: Client) -> Claims:
     client.use("bursting.toml")
     _begin_with_an_anchor(client, 3)
     client.do_everywhere("resume run{} --duration 205 --processes 4 --workers 2 --sharing by-source", 3)
-    yield Claim("the replay starts at the base", _replayed_from(client, "run0"), slice(1600, 1750))
+    yield Claim("the replay starts at the anchor", _replayed_from(client, "run0"), ANCHOR_STEP)
     shutil.rmtree(client.root / "run0")
     client.do_everywhere("resume run{} --duration 250 --processes 5 --shares 1,3,0.1,1,2", 4)
     yield Claim("a lost disk costs no step", client.report("run0")["first_step"], 2050)
@@ -44,7 +44,7 @@ def replays_on_other_layouts(client: Client) -> Claims:
 
 
 def one_disk_after_another(client: Client) -> Claims:
-    """A recovery ends only when the anchor is back on two disks, even if a base made it needless."""
+    """A recovery ends only when the anchor is back on two disks."""
     _begin_with_an_anchor(client, 3)
     _remove(client, "run1", f"step{ANCHOR_STEP:010}-*")
     client.do_everywhere("resume run{} --duration 210", 3)
@@ -56,15 +56,14 @@ def one_disk_after_another(client: Client) -> Claims:
     yield from client.is_right("run0", 250)
 
 
-def lost_anchor_or_base(client: Client) -> Claims:
-    """On the only disk, either of them is enough."""
+def lost_anchor(client: Client) -> Claims:
+    """On the only disk, either of its files is enough."""
     _begin_with_an_anchor(client, 1)
     anchor = f"step{ANCHOR_STEP:010}-*"
     weights = sorted(client.do("weights run0 --synapse-type learning").output.splitlines())
-    for name, patterns in (("baseless", ["bases"]), ("adrift", [anchor]), ("bare", ["bases", anchor])):
+    for name, pattern in (("single", f"copies/{anchor}"), ("adrift", f"checkpoints/{anchor}"), ("bare", anchor)):
         shutil.copytree(client.root / "run0", client.root / name)
-        for pattern in patterns:
-            _remove(client, name, pattern)
+        _remove(client, name, pattern)
         export = client.do(f"weights {name} --synapse-type learning")
         command = client.do(f"resume {name} --duration 230 --hosts localhost")
         if name == "bare":
@@ -74,9 +73,6 @@ def lost_anchor_or_base(client: Client) -> Claims:
             yield Claim(f"{name}: `weights` gives the same", sorted(export.output.splitlines()), weights)
             yield Claim(f"{name}: no step is lost", client.report(name)["first_step"], 2000)
         yield from client.is_right(name, 230)
-    yield Claim(
-        "without a base, the replay starts at the anchor", _replayed_from(client, "baseless"), ANCHOR_STEP
-    )
 
 
 def faults_in_a_long_replay(client: Client) -> Claims:
@@ -137,7 +133,7 @@ def log_that_outgrows_the_weights(client: Client) -> Claims:
 CASES = (
     replays_on_other_layouts,
     one_disk_after_another,
-    lost_anchor_or_base,
+    lost_anchor,
     faults_in_a_long_replay,
     brief_by_default,
     log_that_outgrows_the_weights,

@@ -80,7 +80,7 @@ RUNS = {
     "static": (network(2000, 4000, 50, "static_synapse") + VOLTAGES, "auto", 2, 1, 1, False),
     "whole": (network(), "checkpoint", 4, 4, 4, False),
     "cheap": (network(indegree=25_000), "auto", 1, 1, 1, False),
-    "bases": (network(), 45, 2, 1, 1, False),
+    "period": (network(), 45, 2, 1, 1, True),
     "slices": (network(), "8checkpoints", 1, 1, 1, True),
     "many-neurons": (network(20_000, 5000, 200), "8checkpoints", 3, 1, 1, True),
     "normalized": (NORMALIZED, "8checkpoints", 1, 1, 1, True),

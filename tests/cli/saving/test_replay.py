@@ -29,7 +29,7 @@ def test_unrecorded_neurons_learn_as_with_whole_checkpoints(lab):
     lab.call("run", *model, "--out", "run", "--duration", 250.1, "--processes", 2, *BRIEF, 100)
     assert saving(lab)["whole_checkpoints"] == 0
     lab.call("resume", "run", "--duration", 400, "--processes", 3)
-    assert saving(lab)["replayed_steps"] in (101, 401, 1301)  # 401 unless the disk is slow
+    assert saving(lab)["replayed_steps"] == 2501 - 1500
     for key in ("record_digest", "delivery_digest", "weights_digest"):
         assert lab.report()[key] == lab.report("whole")[key]
     assert weights(lab, "run") == weights(lab, "whole")
@@ -47,7 +47,22 @@ def test_a_lost_disk_and_then_the_next(lab):
     assert saving(lab)["whole_checkpoints"] == 0
     shutil.rmtree(lab.path / cluster.folders[0])
     cluster.finish()
-    assert saving(lab)["replayed_steps"] == lab.report()["first_step"]
+    assert 0 < saving(lab)["replayed_steps"] <= 1300
+
+
+@pytest.mark.parametrize(("lost", "replayed"), [(None, 401), ("part1.state", 1001)])
+def test_an_earlier_releases_base_shortens_one_replay_and_is_not_needed(lab, lost, replayed):
+    run = shutil.copytree(ROOT / "tests/data/release-0.6.0/brief", lab.path / "run")
+    before = weights(lab, "run")
+    if lost:
+        next(run.glob(f"checkpoints/bases/*/{lost}")).unlink()
+    assert weights(lab, "run") == before
+    lab.call("resume", "run", "--duration", 200, "--processes", 3, ACCEPT)
+    assert saving(lab)["replayed_steps"] == replayed
+    assert not list(run.glob("checkpoints/bases/*"))
+    lab.call("resume", "run", "--duration", 250)
+    assert saving(lab)["replayed_steps"] < 1000
+    lab.check(model=earlier_model(lab))
 
 
 def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
@@ -74,9 +89,9 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     lab.check(model=earlier_model(lab))
 
 
-@pytest.mark.parametrize("base_every", [30, 100, 1000, "3checkpoints"])
-def test_a_branch_replays_with_the_parameters_of_its_origin(lab, base_every):
-    for name, every in (("whole", "checkpoint"), ("brief", base_every)):
+@pytest.mark.parametrize("weights_every", [30, 100, 1000, "3checkpoints"])
+def test_a_branch_replays_with_the_parameters_of_its_origin(lab, weights_every):
+    for name, every in (("whole", "checkpoint"), ("brief", weights_every)):
         options = ("--duration", 150, "--processes", 2, "--set", "projection.0.gain=1.3", *BRIEF, every)
         lab.call("run", MODEL, "--out", name, "--audit", *options)
         origin = name
