@@ -162,9 +162,11 @@ TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSl
     bool has_shortcuts;
     double room;  // in times the weights
     Duration replay;
+    Duration with_fresh;
   };
-  for (const auto& [disks, has_shortcuts, room, replay] :
-       {Case{8, true, 9, 256s}, Case{4, true, 9, 135s}, Case{8, false, 9, 80s}, Case{8, true, 4.2, 80s}}) {
+  for (const auto& [disks, has_shortcuts, room, replay, with_fresh] :
+       {Case{8, true, 9, 256s, 41s}, Case{4, true, 9, 135s, 41s}, Case{8, false, 9, 80s, 41s},
+        Case{8, true, 3.8, 80s, 50s}, Case{8, true, 3.55, 80s, 65s}}) {
     const checkpoint::Context many{
         communicator, disk, "unused", context.placement, 1, 0, make_machines(disks, disks)};
     host.has_shortcuts = has_shortcuts;
@@ -174,13 +176,19 @@ TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSl
     while (step < 5000) {
       double fresh = 0;
       for (const checkpoint::Link& link : choice->chain().fresh) fresh += std::popcount(link.slices);
-      disk.room = static_cast<std::uint64_t>(8.7e9 * (room - (2 * kept_slices() + fresh) / slice_count));
+      const double free = room - (2 * kept_slices() + fresh) / slice_count;
+      ASSERT_GT(free, 0.8) << "an eviction needs that";
+      disk.room = static_cast<std::uint64_t>(8.7e9 * free);
       after(9s);
       choice->on_saved(3s);
       choice->on_link_stored(2s * std::popcount(choice->chosen_slices()));
     }
     EXPECT_NEAR(choice->expected_replay() / 1.0s, replay / 1.0s, replay / 6.0s) << disks << " " << room;
-    EXPECT_FALSE(choice->chain().fresh.empty());
+    EXPECT_LE(checkpoint::mean_age(choice->chain(), checkpoint::SliceSizes({}), step, true), with_fresh / 1s)
+        << room;
+    disk.room = 0;
+    for (int save = 0; save < 3; ++save) after(9s);
+    EXPECT_TRUE(choice->chain().fresh.empty());
     choice.reset();
   }
 }

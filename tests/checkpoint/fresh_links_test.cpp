@@ -127,7 +127,7 @@ TEST_P(FreshLinksInAnEviction, MakeWayIfTheCopiesNeedTheirRoom) {
   std::uint64_t held = 0;
   for (const Path& file : files_in(folder(0) / "checkpoints/slices", ".state"))
     held += std::filesystem::file_size(file);
-  disk.room = held;
+  disk.room = held / 4;
   EXPECT_EQ(go_on(400).starts, std::vector<Step>{400});
   for (const Slices each : skipped) EXPECT_EQ(each, 0U);
   EXPECT_THAT(files_in(bases(0), ".state"), testing::IsEmpty());

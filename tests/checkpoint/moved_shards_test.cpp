@@ -69,7 +69,7 @@ TEST_P(MovedSlices, AreFetchedForManyLinksAtOnce) {
   ASSERT_GE(disk.list(folder() / "checkpoints/slices").size(), 16U);
   place({0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 0});
   finish(4, 4, 500);
-  EXPECT_THAT(scratch_files, testing::ElementsAre("0", "0"));  // One shard of each of ten links fits a file.
+  EXPECT_THAT(scratch_files, testing::ElementsAre("0"));  // One shard of each link takes the room of three.
 }
 
 }  // namespace

@@ -131,7 +131,8 @@ void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
   ByteWriter(list).array(scratch);
 }
 
-LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range, std::span<const Shortcut> breaks)
+LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range,
+                         std::span<const Shortcut> breaks)
     : communicator_(communicator), placement_(log.placement()), rest_(range), breaks_(breaks) {
   const std::uint64_t bytes = all_reduce(communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
   const std::uint64_t turns =

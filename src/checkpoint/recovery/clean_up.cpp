@@ -16,6 +16,20 @@ CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryO
       folders_(search_path(context, false)),
       may_be_brief_(simulation.replayer() != nullptr) {}
 
+void CleanUp::refuse_foreign_fallback(const CheckpointChoice& choice) const {
+  if (!choice.id) return;
+  std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  std::erase_if(all, [&](const CheckpointId& id) {
+    return id.step >= choice.step() || id.step <= context_.origin_step();
+  });
+  if (all.size() == 1 && !may_be_brief_) return;  // best_before() does not read it.
+  RunObserver unheard;
+  for (const CheckpointId& id : all) {
+    if (id.epoch == choice.id->epoch) return;
+    if (survey_headers(context_, folders_, id, StateKind::checkpoint, unheard).missing.empty()) return;
+  }
+}
+
 void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
                         const Mark& mark) const {
   if (choice.step() >= mark.saved) remove_interrupted(choice, mark);

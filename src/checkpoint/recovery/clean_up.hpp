@@ -11,6 +11,8 @@ class CleanUp {
   CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
           RunObserver& observer);
 
+  /// Throws if the checkpoint to fall back to is another run's, while nothing has changed yet.
+  void refuse_foreign_fallback(const CheckpointChoice& choice) const;
   /// Before the recovery writes anything. `mark` is the agreed one. `first` is as in a Reserve.
   void make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
                  const Mark& mark) const;

@@ -20,28 +20,35 @@ std::uint64_t bytes_of_files(Disk& disk, std::span<const Path> paths) {
   return bytes;
 }
 
-/// Collective. Whether each disk could take what a recovery after a loss or a new list may bring it.
-bool has_room_to_recover(const Context& context, const PartSurvey& checkpoint,
-                         std::span<const PartSurvey> sent) {
+/// Collective. How many of the oldest `fresh` links must go, for each disk to take what a recovery after a
+/// loss or on a new list may bring it.
+std::size_t count_in_the_way(const Context& context, const PartSurvey& checkpoint,
+                             std::span<const PartSurvey> sent, std::span<const PartSurvey> fresh) {
   const Machine sites = context.sites.count();
-  std::vector<std::uint64_t> bytes(2 * std::size_t{sites});  // by site: free, and in links
-  if (context.leads()) bytes[context.site()] = context.disk.free_bytes(context.folder);
+  std::vector<std::uint64_t> bytes(sites);  // each site's in the links, and then one file's of each state
   for (const PartSurvey& link : sent) {
-    bytes[sites + context.site()] += bytes_of_files(context.disk, link.unchecked);
+    bytes[context.site()] += bytes_of_files(context.disk, link.unchecked);
     bytes.push_back(bytes_of_files(context.disk, link.supplied));
   }
   bytes.push_back(bytes_of_files(context.disk, checkpoint.supplied));
   bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::sum);
-  const std::span links = std::span(bytes).subspan(2 * std::size_t{sites}, sent.size());
+  const std::span links = std::span(bytes).subspan(sites, sent.size());
   // The shorter half of the list holds one file of everything.
   const std::uint64_t all = std::reduce(links.begin(), links.end());
   const std::uint64_t share = sites > 1 ? all / (sites / 2) : 2 * all;
   // Items pass through scratch files, and the checkpoint is stored anew.
   const std::uint64_t passing = (2 * std::ranges::max(links) + 3 * bytes.back()) / sites;
-  for (Machine site = 0; site < sites; ++site) {
-    if (bytes[site] < share - std::min(share, bytes[sites + site]) + passing) return false;
+  const std::uint64_t needed = share - std::min(share, bytes[context.site()]) + passing;
+
+  // The ranks of a site have equally large files, as far as this estimate goes.
+  const std::uint64_t ranks = context.sites.ranks_on(context.site()).size();
+  std::size_t count = 0;
+  if (context.leads()) {
+    for (std::uint64_t free = context.disk.free_bytes(context.folder); free < needed && count < fresh.size();
+         ++count)
+      free += ranks * bytes_of_files(context.disk, fresh[count].unchecked);
   }
-  return true;
+  return all_reduce(context.communicator, Channel::main, {count}, Reduction::max)[0];
 }
 
 }  // namespace
@@ -67,15 +74,11 @@ FreshSurvey find_fresh_links(const Context& context, const SearchPath& folders, 
   if (named.empty()) return {};
   // Each damaged one would cost the recovery another attempt.
   const bool has_met_damage = holds_anywhere(context.communicator, Channel::main, !distrusted.empty());
-  // After a loss, or on another number of processes, the recovery may need their room.
-  const bool has_loss = std::ranges::any_of(sent, [](const PartSurvey& link) { return !link.lone.empty(); });
-  const bool has_room = (checkpoint.in_place && !has_loss) || has_room_to_recover(context, checkpoint, sent);
   FreshSurvey found;
   for (const Link& link : named) {
     if (!has_met_damage && link.id.step > context.origin_step()) {  // A branch takes none from its origin.
       PartSurvey parts = survey_headers(context, folders, link.id, StateKind::base, observer);
-      const bool is_as_written = parts.missing.empty() && link.id.parts == context.communicator.size();
-      if (parts.anchor && (is_as_written || has_room)) {
+      if (parts.anchor) {
         found.links.push_back(link);
         found.parts.push_back(std::move(parts));
         continue;
@@ -83,6 +86,14 @@ FreshSurvey find_fresh_links(const Context& context, const SearchPath& folders, 
     }
     found.unused.push_back(link);
   }
+  const bool has_loss = std::ranges::any_of(sent, [](const PartSurvey& link) { return !link.lone.empty(); });
+  const bool has_other_ranks = std::ranges::any_of(
+      named, [&](const Link& link) { return link.id.parts != context.communicator.size(); });
+  if (!has_loss && (checkpoint.in_place || !has_other_ranks)) return found;
+  const auto count = static_cast<std::ptrdiff_t>(count_in_the_way(context, checkpoint, sent, found.parts));
+  found.unused.insert(found.unused.end(), found.links.begin(), found.links.begin() + count);
+  found.links.erase(found.links.begin(), found.links.begin() + count);
+  found.parts.erase(found.parts.begin(), found.parts.begin() + count);
   return found;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
@@ -157,8 +158,13 @@ std::unique_ptr<OwnItems> ChainItems::open(std::size_t nth) {
   if (surveys_[nth].can_come_home)
     return std::make_unique<OwnItems>(context_, step_, links_(nth), "base", nth);
   if (nth >= end_fetched_) {
-    // The room is planned for all items of a link and a half. A whole checkpoint is as large as all links.
-    const std::uint64_t most = std::uint64_t{context_.placement.largest_count()} * 3 / 2;
+    // The room is planned for two fetches, each with all items of a link and a half. If few have moved, one
+    // fetch does for both, since the second would wait behind the copies. A whole checkpoint is as large as
+    // all links.
+    const std::uint64_t count = context_.placement.largest_count();
+    const bool takes_all = std::ranges::max(most_moved_) <= count / 2 &&
+                           std::reduce(most_moved_.begin(), most_moved_.end()) <= 3 * count;
+    const std::uint64_t most = takes_all ? 3 * count : 3 * count / 2;
     const auto is_small = [&](std::size_t link) {
       return link < surveys_.size() && chain_.links[link].kind() == StateKind::slices &&
              !surveys_[link].can_come_home;

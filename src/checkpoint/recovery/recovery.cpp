@@ -263,6 +263,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     refuse_loss_by_failed_reads(context, found, furthest, held, options);
     if (!summary) refuse_loss_by_leavers(context, choice, furthest, options);
   }
+  const CleanUp clean_up(context, simulation, options, observer);
+  clean_up.refuse_foreign_fallback(choice);
   context.witness->claim(context, simulation, choice.step(), choice.loss);
   if (choice.step() < furthest.saved && options.stands(furthest.saved) &&
       is_first_on_machine(context.communicator)) {
@@ -279,7 +281,6 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
 
   StartingPoint start{.step = summary ? summary->step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, choice.doubts_later_record ? 0 : std::min(held, record.whole_through()));
-  const CleanUp clean_up(context, simulation, options, observer);
   ReplayStart first;
   if (choice.step() > context.origin_step()) {
     first =

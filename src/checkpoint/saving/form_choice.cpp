@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/saving/fresh_choice.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -245,23 +244,25 @@ Step FormChoice::fresh_age(Step step) const {
 }
 
 void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
-  fresh_room_ = may_keep_fresh() ? votes.fresh_room : FreshRoom::none;
-  if (fresh_room_ == FreshRoom::none) stored_.fresh.clear();
-  if (fresh_room_ == FreshRoom::none || ends_run) return;
+  keeps_all_fresh_ = may_keep_fresh() && votes.fresh_room.fits_all != 0;
+  if (!may_keep_fresh()) return stored_.fresh.clear();
+  drop_fresh_links(stored_, sizes_, -votes.fresh_room.free_width);
   const double given = policy_.fresh_at_once;
-  fresh_ = choose_fresh_slices(stored_, sizes_, step,
-                               given > 0 ? FreshLimits{0, given, given}
-                                         : FreshLimits{1.0 * votes.fresh_age, 1.0 * least_width_,
-                                                       1.0 * std::max(most_owed_width, least_width_)});
+  FreshLimits limits = given > 0 ? FreshLimits{0, given, given}
+                                 : FreshLimits{1.0 * votes.fresh_age, 1.0 * least_width_,
+                                               1.0 * std::max(most_owed_width, least_width_)};
+  limits.most_width = std::min<double>(limits.most_width, votes.fresh_room.free_width);
+  if (ends_run || limits.most_width < limits.least_width) return;
+  fresh_ = choose_fresh_slices(stored_, sizes_, step, limits);
   if (fresh_ != 0) stored_.add_fresh({context_.id_at(step), fresh_});
 }
 
 /// With fresh links, only a lost disk has this replay, and it goes on while the new disk is filled.
 Duration FormChoice::allowed_replay() const {
-  if (fresh_room_ == FreshRoom::none) return longest_replay_;
+  if (!keeps_all_fresh_) return longest_replay_;
   Duration allowed = 2 * copying_time_.value();
   if (policy_.may_evict) {
-    if (!takes_shortcuts_ || fresh_room_ != FreshRoom::also_in_an_eviction) return longest_replay_;
+    if (!takes_shortcuts_) return longest_replay_;
     // All others share the lost machine's replay, and each adds that of its own fresh links.
     const Machine adopters = std::min(context_.sites.count() - 1, most_adopters);
     allowed =
@@ -328,20 +329,10 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double beside_chain = free / slice_bytes + kept_slices_ - slice_count;
   const double beside_chain_and_whole = beside_chain + kept_wholes_ * whole - std::max(whole, slice_count);
   const double spare = kept_wholes_ > 0 ? beside_chain_and_whole : beside_chain;
-  // Fresh links have no copies. They take their room only while the chain has its own, with the widest links.
-  const double own_part = sources_on_disk(context_, {}) / std::max(1.0, sources_in_slices(context_));
-  double kept_fresh = 0;
-  for (const Link& link : stored_.fresh) kept_fresh += own_part * sizes_.width_of(link.slices);
-  const double widest = std::max({most_owed_width, least_width_, given_count(0), policy_.fresh_at_once});
-  const double for_chain = 2 * least_width_ + spare_margin;
+  const double kept_fresh = room_of_fresh(width_of_fresh(stored_, sizes_));
   // What a disk holds after one is evicted. Of an even number, the opposite one can then take no copies.
   const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
-  const double beside_fresh = spare + kept_fresh - for_chain - own_part * (slice_count + 2 * widest);
-  FreshRoom for_fresh = FreshRoom::none;
-  if (spare >= for_chain + own_part * widest && beside_fresh >= 0) {
-    const bool can_grow = beside_fresh >= (growth - 1) * (slice_count + 2 * least_width_);
-    for_fresh = can_grow ? FreshRoom::also_in_an_eviction : FreshRoom::until_a_loss;
-  }
+  const FreshRoom for_fresh = room_for_fresh(spare, growth);
   if (given_count(0) > 0) {
     Room room = room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
     room.for_fresh_links = for_fresh;
@@ -366,6 +357,20 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
           free >= (3 - kept_wholes_) * whole * slice_bytes &&
               beside_chain_and_whole >= 2 * least_width_ + spare_margin,
           in_slices(utmost), for_fresh};
+}
+
+double FormChoice::room_of_fresh(double width) const {
+  return width * sources_on_disk(context_, {}) / std::max(1.0, sources_in_slices(context_));
+}
+
+/// They leave the chain its own room. An eviction gains from them only if its copies fit beside them too.
+FreshRoom FormChoice::room_for_fresh(double spare, double growth) const {
+  double others = 2 * least_width_ + spare_margin;
+  if (policy_.may_evict && takes_shortcuts_) others += (growth - 1) * (slice_count + 2 * least_width_);
+  const double free = (spare - others) / std::max(1e-6, room_of_fresh(1));
+  const double widest = std::max({most_owed_width, least_width_, given_count(0), policy_.fresh_at_once});
+  return {static_cast<int>(std::floor(std::clamp<double>(free, -4 * slice_count, slice_count))),
+          free + width_of_fresh(stored_, sizes_) >= slice_count + 2 * widest ? 1 : 0};
 }
 
 /// Narrower links would break what the policy says, so it is all or nothing.
@@ -414,7 +419,8 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
                                     std::min(a.fitting_width, b.fitting_width),
                                     std::min(a.utmost_width, b.utmost_width),
                                     std::min(a.fresh_age, b.fresh_age),
-                                    std::min(a.fresh_room, b.fresh_room),
+                                    {std::min(a.fresh_room.free_width, b.fresh_room.free_width),
+                                     std::min(a.fresh_room.fits_all, b.fresh_room.fits_all)},
                                     std::max(a.copying_time, b.copying_time)};
                       })[0];
 }
@@ -450,6 +456,7 @@ int FormChoice::count_for(const Votes& votes, int asked_width, bool ends_run) co
     width = std::max(width, votes.cheap_width);
   width = std::min(width, votes.fitting_width);
   if (width < least_width_) return 0;
+  if (std::min(width, asked_width) == slice_count) return slice_count;
   const int first = stored_.next_slice();
   int count = sizes_.count_for_width(first, width);
   while (sizes_.width_of(slices_from(first, count)) > votes.utmost_width) --count;

@@ -4,6 +4,7 @@
 
 #include "checkpoint/epoch/context.hpp"
 #include "checkpoint/saving/cadence.hpp"
+#include "checkpoint/saving/fresh_choice.hpp"
 #include "checkpoint/saving/slice_sizes.hpp"
 #include "checkpoint/saving/starting_point.hpp"
 
@@ -83,9 +84,6 @@ class FormChoice {
   Duration excessive_recovery_of_a_disk() const;
 
  private:
-  /// For how long a disk can keep fresh links.
-  enum class FreshRoom { none, until_a_loss, also_in_an_eviction };
-
   /// What the processes have found together. See SliceSizes for widths.
   struct Votes {
     std::uint64_t log_bytes;
@@ -105,7 +103,7 @@ class FormChoice {
     int unowed_width = slice_count;  ///< For slices that are merely cheap.
     bool for_whole_checkpoints = true;
     int utmost_width = slice_count;  ///< A link has whole slices, so it may be wider than was meant.
-    FreshRoom for_fresh_links = FreshRoom::also_in_an_eviction;
+    FreshRoom for_fresh_links = {};
   };
 
   Votes vote(Step step, const SpikeLog& log, Room room) const;
@@ -124,6 +122,10 @@ class FormChoice {
   /// The mean age of the slices, in steps, up to which a recovery with all disks is quick.
   Step fresh_age(Step step) const;
   void choose_fresh(Step step, const Votes& votes, bool ends_run);
+  /// `spare` is the room beside the chain, and `growth` what an eviction makes of that.
+  FreshRoom room_for_fresh(double spare, double growth) const;
+  /// The room that they take, in slices with their copies.
+  double room_of_fresh(double width) const;
   Room find_room(std::uint64_t brief_bytes);
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
@@ -153,9 +155,9 @@ class FormChoice {
   Duration simulated_{};  // since timed_step_
   Duration unsaved_{};    // simulated since the last checkpoint
   Slices fresh_ = 0;
-  FreshRoom fresh_room_ = FreshRoom::none;  // also if it keeps none
-  Step timed_step_;                         // the later of the anchor and the epoch's start
-  Chain stored_;                            // what the next checkpoint would build on
+  bool keeps_all_fresh_ = false;
+  Step timed_step_;  // the later of the anchor and the epoch's start
+  Chain stored_;     // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one

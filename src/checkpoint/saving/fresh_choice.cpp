@@ -12,6 +12,17 @@ double mean_age(const Chain& chain, const SliceSizes& sizes, Step step, bool wit
   return sum / slice_count;
 }
 
+double width_of_fresh(const Chain& chain, const SliceSizes& sizes) {
+  double width = 0;
+  for (const Link& link : chain.fresh) width += sizes.width_of(link.slices);
+  return width;
+}
+
+void drop_fresh_links(Chain& chain, const SliceSizes& sizes, double width) {
+  for (; width > 0 && !chain.fresh.empty(); chain.fresh.erase(chain.fresh.begin()))
+    width -= sizes.width_of(chain.fresh.front().slices);
+}
+
 Slices choose_fresh_slices(const Chain& chain, const SliceSizes& sizes, Step step,
                            const FreshLimits& limits) {
   double age = mean_age(chain, sizes, step, true);

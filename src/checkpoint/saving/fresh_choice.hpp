@@ -11,6 +11,16 @@ namespace spikemux::checkpoint {
 double mean_age(const Chain& chain, const SliceSizes& sizes, Step step, bool with_fresh);
 
 /// See SliceSizes for widths.
+/// Even the room for a few shortens a replay much, since they stand in for the oldest slices.
+struct FreshRoom {
+  int free_width = slice_count;  ///< Negative if the kept ones take too much.
+  int fits_all = 1;  ///< Whether every slice can have one. It is sent as bytes, so it has no padding.
+};
+
+double width_of_fresh(const Chain& chain, const SliceSizes& sizes);
+/// The oldest, until they have freed that width.
+void drop_fresh_links(Chain& chain, const SliceSizes& sizes, double width);
+
 struct FreshLimits {
   double mean_age = 0;
   double least_width = 0;

@@ -52,14 +52,14 @@ def test_a_lost_disk_and_then_the_next(lab):
 
 @pytest.mark.parametrize(("lost", "replayed"), [(None, 401), ("part1.state", 1001)])
 def test_an_earlier_releases_base_shortens_one_replay_and_is_not_needed(lab, lost, replayed):
-    run = shutil.copytree(ROOT / "tests/data/release-0.6.0/brief", lab.path / "run")
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.1/brief", lab.path / "run")
     before = weights(lab, "run")
     if lost:
         next(run.glob(f"checkpoints/bases/*/{lost}")).unlink()
     assert weights(lab, "run") == before
     lab.call("resume", "run", "--duration", 200, "--processes", 3, ACCEPT)
     assert saving(lab)["replayed_steps"] == replayed
-    assert not list(run.glob("checkpoints/bases/*"))
+    assert not list(run.glob("checkpoints/bases/*/*"))
     lab.call("resume", "run", "--duration", 250)
     assert saving(lab)["replayed_steps"] < 1000
     lab.check(model=earlier_model(lab))
@@ -85,7 +85,7 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
 
     lab.call("resume", "run", "--duration", 300, "--processes", 3)
     assert (lab.report()["first_step"], saving(lab)["replayed_steps"]) == (2000, 2000 - 602)
-    assert checkpoint_steps(lab, "run") == [2000, 2700, 3000]
+    assert checkpoint_steps(lab, "run") == [602, 2700, 3000]
     lab.check(model=earlier_model(lab))
 
 

@@ -16,7 +16,8 @@ void Shortcuts::go_on(const Network& network, Workers& workers, std::span<const 
   if (std::exchange(ahead_, ahead).size() != ahead.size()) find_skipped(network, workers);
 }
 
-void Shortcuts::find_skipped(const Network& network, Workers& workers, const std::function<bool(SourceId)>& has_stayed) {
+void Shortcuts::find_skipped(const Network& network, Workers& workers,
+                             const std::function<bool(SourceId)>& has_stayed) {
   if (ahead_.empty() && !has_stayed) return skipped_.clear();
   const Share& share = network.share();
   skipped_.assign(share.neurons().size(), 0);
@@ -26,8 +27,7 @@ void Shortcuts::find_skipped(const Network& network, Workers& workers, const std
       if (!share.has_neuron(index)) continue;
       const SourceId neuron = share.neurons()[position];
       if (has_stayed && has_stayed(neuron)) skipped_[position] = all_slices;
-      for (const Shortcut& each : ahead_)
-        skipped_[position] |= each.has(neuron) ? each.slices : 0;
+      for (const Shortcut& each : ahead_) skipped_[position] |= each.has(neuron) ? each.slices : 0;
     }
   });
 }

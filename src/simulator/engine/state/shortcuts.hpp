@@ -1,5 +1,4 @@
-// Spares a replay the synapses whose weights are stored for a later step: see Shortcut in
-// spikemux/replay.hpp.
+// Spares a replay the synapses whose weights are known for a later step: see Past in spikemux/replay.hpp.
 #pragma once
 
 #include <span>
@@ -25,7 +24,8 @@ class Shortcuts {
   void arrive_at(Step step, Network& network, Workers& workers, LargeArray<double>& room);
 
  private:
-  void find_skipped(const Network& network, Workers& workers, const std::function<bool(SourceId)>& has_stayed = {});
+  void find_skipped(const Network& network, Workers& workers,
+                    const std::function<bool(SourceId)>& has_stayed = {});
   void add_stretches(const LearningRow& row, RowReplayer& replayer) const;
 
   std::span<const Shortcut> ahead_;
