@@ -6,8 +6,8 @@
 
 **Cause.** To give the first checkpoint its copies back, the recovery stored all of it anew on all disks, and removed the old one only then. A run with whole checkpoints has that room, but one with slices does not.
 
-**Fix.** If all files that are left lie where a save would put them, only the missing ones are copied. Nothing is removed.
+**Fix.** Only the missing files are copied, and nothing is removed. At first that held only if all files that were left lay where a save would put them.
+Now the checkpoint stays in its layout after a change of the list or of the processes too: each part keeps its files, and gets as few more as it needs, on the disks that have fewest.
+It is still stored anew if a disk refuses a file, or if a part would need more than four.
 
-**What is left.** If it lacks copies, and the list or the number of processes has changed, the checkpoint is still stored anew, and needs its room twice for that time.
-
-**Tests.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room`, and the expected failure `test_a_learning_branch_outlasts_a_disk_with_more_processes_in_the_stated_room`.
+**Tests.** `test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_room` and `test_a_learning_branch_outlasts_a_disk_with_more_processes_in_the_stated_room`.

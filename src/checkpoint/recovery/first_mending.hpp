@@ -7,8 +7,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective, on several sites. False if some files of the whole checkpoint `id` do not lie where a save
-/// would put them, or if a disk refuses one. It removes nothing. Throws Damage.
+/// Collective, on several sites. The whole checkpoint `id` stays in its layout. False if a part has too many
+/// files in one rack, or if a disk refuses one. It removes nothing. Throws Damage.
 bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurvey parts);
 
 }  // namespace spikemux::checkpoint

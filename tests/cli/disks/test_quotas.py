@@ -5,7 +5,6 @@ import shutil
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import MOCKS
 from layers import LAYERS, WEIGHT_BYTES, run_layers
 
@@ -251,11 +250,11 @@ def test_a_learning_branch_on_four_disks_saves_and_outlasts_one_in_the_stated_ro
     assert have_same_weights(lab, "run", "whole")
 
 
-@open_bug(985, "the first checkpoint is stored anew for another number of processes")
 def test_a_learning_branch_outlasts_a_disk_with_more_processes_in_the_stated_room(lab, monkeypatch):
     cluster = branch_on_four_disks(lab, monkeypatch, "user-hard")
     shutil.rmtree(lab.path / cluster.folders[2])
     runs = [cluster.resume(each, "--duration", 60, "--processes", 8) for each in cluster.all]
-    ends = [run.end() for run in runs]
-    assert not any(ends) or any("quota exceeded" in run.log for run in runs)
-    demand(not any(ends), runs[0].log)
+    assert [run.end() for run in runs] == [0] * 4, runs[0].log
+    for part in range(4):
+        files = lab.path.glob(f"*/checkpoints/step0000000150-parts4-*/*[ty]{part}.state")
+        assert len([file for file in files if file.parts[-4] in cluster.folders]) == 3
