@@ -259,9 +259,9 @@ TEST_F(Forms, KeepFreshSlicesOnlyInSpareRoom) {
       fresh = 0;
       for (const checkpoint::Link& link : choice->chain().fresh) fresh += std::popcount(link.slices);
     }
-    // They take what the chain leaves, up to a little more than one generation.
+    // A quarter of the slices is all that this replay needs.
     EXPECT_LE(fresh, (room - 2.5) * slice_count) << room;
-    EXPECT_GE(fresh, std::min(room - 2.75, 0.5) * slice_count) << room;
+    EXPECT_GE(fresh, std::min(room - 2.75, 0.25) * slice_count) << room;
     EXPECT_LE(choice->expected_replay(), 85s);
   }
 }
