@@ -61,7 +61,11 @@ def lost_anchor(client: Client) -> Claims:
     _begin_with_an_anchor(client, 1)
     anchor = f"step{ANCHOR_STEP:010}-*"
     weights = sorted(client.do("weights run0 --synapse-type learning").output.splitlines())
-    for name, pattern in (("single", f"copies/{anchor}"), ("adrift", f"checkpoints/{anchor}"), ("bare", anchor)):
+    for name, pattern in (
+        ("single", f"copies/{anchor}"),
+        ("adrift", f"checkpoints/{anchor}"),
+        ("bare", anchor),
+    ):
         shutil.copytree(client.root / "run0", client.root / name)
         _remove(client, name, pattern)
         export = client.do(f"weights {name} --synapse-type learning")
