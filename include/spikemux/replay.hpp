@@ -120,6 +120,9 @@ class Replayer {
   virtual bool has_slices() const { return false; }
   /// Alike on all processes. If it uses Past::shortcuts, slices need to be sent less often.
   virtual bool takes_shortcuts() const { return false; }
+  /// Whether other processes need that own source's spikes, in a stage that brings these slices forward.
+  /// Otherwise Past::next_spikes() has them only here.
+  virtual bool acts_on(SourceId /*source*/, Slices /*needed*/) const { return true; }
   /// Roughly the size of each slice on this process, if they may differ much. It is asked once in an epoch.
   virtual std::vector<std::uint64_t> slice_bytes() { return {}; }
   /// One item for each source, with these slices and whatever else replay() needs. Only that gets them.

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "support/local_network.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -32,6 +34,31 @@ TEST(SpikeLog, RefusesForeignSpikesAtOnceAndUnorderedOnesBeforeItIsRead) {
   EXPECT_THROW(log.add(std::vector<Spike>{{5, 2}}), UsageError);
   log.add(std::vector<Spike>{{5, 3}, {4, 3}});
   EXPECT_THROW(log.bytes(), UsageError);
+}
+
+TEST(LogGatherer, EndsATurnAtEachBreakAndKeepsWithheldSpikesOnTheirOwnProcess) {
+  test::run_ranks(test::make_machines(2), [](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    Communicator communicator(transport, *scheduler, {});
+    communicator.join();
+    const Rank rank = communicator.rank();
+    SpikeLog log(Placement::round_robin(4, 2), rank, 0);
+    for (const Step step : {3, 8}) log.add(std::vector<Spike>{{step, rank}, {step, rank + 2}});
+    const std::vector<Shortcut> breaks = {{.step = 5, .has = {}}, {.step = 12, .has = {}}};
+    LogGatherer gatherer(communicator, log, {0, 10}, breaks);
+    gatherer.share_only([](SourceId source) { return source < 2; });
+    for (const auto& [last, fired] : {std::pair<Step, Step>{5, 3}, {10, 8}}) {
+      const SpikeTrains* const trains = gatherer.next();
+      EXPECT_EQ(trains->steps().last, last);
+      std::vector<Step> steps;
+      for (SourceId source = 0; source < 4; ++source) {
+        trains->read(source, steps);
+        EXPECT_EQ(steps, std::vector<Step>(source < 2 || source % 2 == rank ? 1 : 0, fired));
+      }
+    }
+    EXPECT_EQ(gatherer.next(), nullptr);
+    communicator.leave();
+  });
 }
 
 }  // namespace

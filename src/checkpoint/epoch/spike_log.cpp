@@ -141,6 +141,12 @@ LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRa
   for (std::uint32_t index = 0; index < placement_.count_on(communicator.rank()); ++index) {
     cursors_.emplace_back(log.train(index), log.anchor());
   }
+  is_withheld_.resize(cursors_.size());
+}
+
+void LogGatherer::share_only(const std::function<bool(SourceId)>& is_shared) {
+  for (std::uint32_t index = 0; index < is_withheld_.size(); ++index)
+    is_withheld_[index] = !is_shared(placement_.source_at(communicator_.rank(), index));
 }
 
 const SpikeTrains* LogGatherer::next() {
@@ -154,8 +160,15 @@ const SpikeTrains* LogGatherer::next() {
   rest_.after = steps.last;
   Bytes own;
   Bytes scratch;
-  for (TrainCursor& cursor : cursors_) cursor.copy(steps, own, scratch);
-  std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(own));
+  Bytes shared;
+  for (std::size_t index = 0; index < cursors_.size(); ++index) {
+    const std::size_t begin = own.size();
+    cursors_[index].copy(steps, own, scratch);
+    is_withheld_[index] ? ByteWriter(shared).array(ByteView())
+                        : ByteWriter(shared).raw(ByteView(own).subspan(begin));
+  }
+  std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(shared));
+  lists[communicator_.rank()] = std::move(own);
   trains_.emplace(steps, placement_.sources());
   for (Rank rank = 0; rank < lists.size(); ++rank) {
     trains_->add(std::move(lists[rank]), [&](std::uint32_t nth) { return placement_.source_at(rank, nth); });

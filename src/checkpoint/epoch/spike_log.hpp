@@ -90,6 +90,8 @@ class LogGatherer {
   /// Collective, as is next(). A turn ends at each of the `breaks`, which ascend. Keeps that span.
   LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range,
               std::span<const Shortcut> breaks = {});
+  /// The other processes then get no spikes of those own sources for which it does not hold.
+  void share_only(const std::function<bool(SourceId)>& is_shared);
   /// Null after the last.
   const SpikeTrains* next();
 
@@ -100,6 +102,7 @@ class LogGatherer {
   std::span<const Shortcut> breaks_;
   Step steps_at_once_;
   std::vector<TrainCursor> cursors_;
+  std::vector<bool> is_withheld_;  // like those
   std::optional<SpikeTrains> trains_;
 };
 

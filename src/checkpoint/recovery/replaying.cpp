@@ -11,6 +11,7 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItem
                       Step anchor) {
   SpikeLog log(context.placement, context.rank(), anchor, logged);
   LogGatherer gatherer(context.communicator, log, {past.base_step, past.step}, past.shortcuts);
+  gatherer.share_only([&](SourceId source) { return host.acts_on(source, past.needed); });
   std::optional<WithoutTrains> sliced;
   past.base = base;
   if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);

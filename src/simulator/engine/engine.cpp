@@ -144,6 +144,7 @@ class Engine::Impl final : public Replayer {
   }
   bool has_slices() const override { return true; }
   bool takes_shortcuts() const override { return true; }
+  bool acts_on(SourceId source, Slices needed) const override { return sim::acts_on(model_, source, needed); }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices, true); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }

@@ -133,6 +133,11 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
   });
 }
 
+bool acts_on(const Model& model, SourceId source, Slices needed) {
+  return is_in(needed, source) ||
+         std::ranges::count(model.synapse_types, source, &SynapseTypeSpec::transmitter) > 0;
+}
+
 void WeightReplay::run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
                              bool are_first) {
   step_ = past.step;

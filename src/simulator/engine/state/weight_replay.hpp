@@ -11,6 +11,9 @@ namespace spikemux::sim {
 /// origin's.
 void draw_first_weights(const Model& model, Network& network, Workers& workers);
 
+/// See Replayer::acts_on().
+bool acts_on(const Model& model, SourceId source, Slices needed);
+
 /// It keeps the sources' traces from one stage to the next, so that each is sent to all processes only once.
 class WeightReplay {
  public:
