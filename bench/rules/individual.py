@@ -43,7 +43,7 @@ def deliveries(size: int, indegree: int) -> None:
 
 def calls(size: int, indegree: int) -> None:
     """The next Simulate carries the change out, so one step of that counts too."""
-    print("selection, synapses, ms for one value, ms for a value for each")
+    print("selection, synapses, ms for one value (twice), ms for a value for each")
     parrots = network("stdp_synapse", size, indegree)
     nest.Simulate(10)
     for key, count in (*((key, n) for key in ("source", "target") for n in (1, 10, 100, 1000)), ("all", 0)):
@@ -56,7 +56,7 @@ def calls(size: int, indegree: int) -> None:
             synapses.set({"lambda": values})
             nest.Simulate(0.1)
             times.append(1000 * (time.perf_counter() - start))
-        print(f"{key} {count}, {len(synapses)}, {times[1]:.1f}, {times[2]:.1f}", flush=True)
+        print(f"{key} {count}", len(synapses), *(f"{each:.1f}" for each in times), sep=", ", flush=True)
 
 
 def main() -> None:

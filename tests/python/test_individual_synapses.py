@@ -7,6 +7,7 @@ import spikemux.nest as nest
 from live_scripts import assert_equals_reference, no_program_is_left, start  # noqa: F401
 from spikemux.errors import InputError, UnsupportedError
 from spikemux.nest import kernel, listing
+from spikemux.nest.value_sections import _packed
 from spikemux.program import call
 
 RULES = {
@@ -105,6 +106,12 @@ def test_values_for_all_synapses_equal_those_of_the_type(tmp_path):
         ({}, {"source": [1, 2], "target": [1, 1], "params": {"Wmax": [1]}}, "one for each listed"),
         ({}, {"source": [1, 2], "target": [1], "params": {"Wmax": [1, 2]}}, "one entry for each"),
         ({}, {"source": 601}, "601"),
+        ({}, {"source": [0], "target": [1], "turn": [0]}, "source has 0"),
+        ({}, {"source": [1], "target": [1], "turn": [0.5]}, "whole numbers"),
+        *(
+            ({}, {"source": [1], "target": [1], "params": {"Wmax": f"packed:{text}"}}, "in base64")
+            for text in ("", "3:AAAA", "8:AAAA", "1:A.==", "8:AAAAAAAA+H8=", "1:" + "A" * 2000 + "!")
+        ),
     ],
 )
 def test_bad_values_are_refused(of_type, of_values, message):
@@ -113,6 +120,22 @@ def test_bad_values_are_refused(of_type, of_values, message):
     model.document["synapse_values"] = [model.document["synapse_values"][0] | of_values]
     with pytest.raises(InputError, match=message):
         spikemux.plan(model)
+
+
+def test_packed_arrays_mean_the_same_and_other_text_stays_text(tmp_path):
+    def digest(model, name):
+        model.document["population"][0]["name"] = name
+        for projection in model.document["projection"]:
+            projection["target"] = name
+        run = spikemux.run(model, tmp_path / str(len(name)), threads=1, progress=False)
+        assert [each.name for each in run.spikes().populations] == [name]
+        return digests(run)
+
+    plain, packed = network(duration=50), network(duration=50)
+    for section in packed.document["synapse_values"][1::2]:
+        section |= {key: _packed(section[key]) for key in ("source", "target", "turn")}
+        section["params"] = {key: _packed(each) for key, each in section["params"].items()}
+    assert digest(plain, "E") == digest(packed, "EE") == digest(packed, "packed: 0")
 
 
 def script(model, out=None, size=30, **options):
@@ -183,8 +206,9 @@ def test_blocks_and_whole_types_are_set_without_a_list_and_one_value_makes_a_typ
     nest.GetConnections(synapse_model="tsodyks2_synapse").set(U=0.2)
     nest.GetConnections(neurons[:9], synapse_model="stdp_synapse").set({"lambda": 0.01})  # As it is.
     assert sent() == ([None, None], 0)
-    nest.GetConnections(neurons[:9], synapse_model="stdp_synapse").set({"lambda": 0.0})
-    assert sent() == ([None, ["lambda"]], 1)
+    for sources in (neurons[:9], neurons[11]):
+        nest.GetConnections(sources, synapse_model="stdp_synapse").set({"lambda": 0.0})
+    assert sent() == ([None, ["lambda"]], 2)
     nest.GetConnections(synapse_model="stdp_synapse").set({"lambda": 0.0})
     assert sent() == ([None, None], 0)
     nest.GetConnections(target=neurons[:9], synapse_model="tsodyks2_synapse").set(U=0.4)

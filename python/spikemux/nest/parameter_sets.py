@@ -6,14 +6,15 @@ from typing import Any
 
 import numpy as np
 
-from ..nest_rules.synapses import SynapseRules, is_learning, parameter_sets
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, SynapseRules, is_learning, parameter_sets
 from .catalog import NestModel
 from .links import Link
 
 Params = tuple[tuple[str, float], ...]
 
 # A type's rows go through vectors, which beats individual synapses as long as the rows stay long.
-MOST_SETS_APART = 64
+SETS_ALWAYS_APART = 64
+SHORTEST_ROW = 3
 
 
 def own_keys(rules: SynapseRules) -> list[str]:
@@ -73,13 +74,16 @@ def _sets(link: Link, values: dict[str, Any]) -> Iterator[tuple[Params, Any]]:
 
 
 def _have_many_sets(links: list[Link]) -> bool:
+    sources = np.concatenate([link.sources for link in links])
+    rows = len(sources) // (SHORTEST_ROW * np.count_nonzero(np.bincount(sources)) or 1)
+    most = min(max(rows, SETS_ALWAYS_APART), MOST_PARAMETER_SETS // 2)
     found: set[Params] = set()
     for link in links:
         values = {key: link.values[key] for key in own_keys(link.rules)}
-        if any(len(np.unique(each)) > MOST_SETS_APART for each in values.values() if np.ndim(each)):
+        if any(len(np.unique(each[: 100 * most])) > most for each in values.values() if np.ndim(each)):
             return True
         for params, _ in _sets(link, values):
             found.add(params)
-            if len(found) > MOST_SETS_APART:
+            if len(found) > most:
                 return True
     return False

@@ -126,7 +126,8 @@ class TypeValues:
             part, rows = self.parts[each.part], each.rows
             head = self._name, line, part.receptor or None
             ends = each.ends or self._ends(each.part)
-            if rows is None and len(ends[0]) > 1 and in_blocks.issuperset(self._rivals(each.part, *ends)):
+            is_single = part.link.rule is None and len(ends[0]) == 1  # Lists can be joined, and blocks not.
+            if rows is None and not is_single and in_blocks.issuperset(self._rivals(each.part, *ends)):
                 yield Section(*head, np.unique(ends[0]), np.unique(ends[1]), None, {key: each.value})
                 continue
             listed = listing.listed(each.link)

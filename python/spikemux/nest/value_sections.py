@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from base64 import b64encode
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -16,6 +17,7 @@ from .nodes import Ids
 from .overrides import id_ranges
 
 MOST_ROWS_TO_EXTEND = 2000  # A loop over single connections needs few sections, and copies little.
+LONGEST_PLAIN_ARRAY = 100
 
 
 def turns_of(pairs: NDArray[Any]) -> NDArray[Any]:
@@ -24,6 +26,14 @@ def turns_of(pairs: NDArray[Any]) -> NDArray[Any]:
     ascending, turns = pairs[order], np.empty(len(order), np.int32)
     turns[order] = np.arange(len(order)) - ascending.searchsorted(ascending)
     return turns
+
+
+def _packed(numbers: NDArray[Any]) -> Any:
+    """As a model file takes a long array."""
+    if len(numbers) <= LONGEST_PLAIN_ARRAY:
+        return numbers
+    kind = np.dtype(float) if numbers.dtype.kind == "f" else np.min_scalar_type(numbers.max())
+    return f"packed:{kind.itemsize}:{b64encode(numbers.astype(kind.newbyteorder('<')).tobytes()).decode()}"
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,7 +75,9 @@ class Section:
         """Those that count, sorted by source, target and turn."""
         assert self.turns is not None
         pairs = pair_keys(self.sources, self.targets)
-        rows = np.lexsort((self.turns, pairs))
+        rows = np.argsort(pairs, kind="stable")
+        if np.any((np.diff(pairs[rows]) == 0) & (np.diff(self.turns[rows]) < 0)):  # Rare, and far slower.
+            rows = np.lexsort((self.turns, pairs))
         return rows[np.append((np.diff(pairs[rows]) != 0) | (np.diff(self.turns[rows]) != 0), True)]
 
     @cached_property
@@ -94,8 +106,8 @@ class Section:
             return head | ends | {"params": self.values}
         rows = self._rows
         return head | {
-            "source": self.sources[rows],
-            "target": self.targets[rows],
-            "turn": self.turns[rows] if self.turns.any() else None,
-            "params": {key: each[rows] for key, each in self.values.items()},
+            "source": _packed(self.sources[rows]),
+            "target": _packed(self.targets[rows]),
+            "turn": _packed(self.turns[rows]) if self.turns.any() else None,
+            "params": {key: _packed(each[rows]) for key, each in self.values.items()},
         }

@@ -14,6 +14,7 @@
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/sections/sections.hpp"
+#include "simulator/model/values/packed.hpp"
 #include "simulator/model/values/values.hpp"
 
 namespace spikemux::sim {
@@ -130,8 +131,7 @@ void note_own_bounds(toml::table& document, std::span<const SynapseTypeSpec> typ
     const auto bound = section.get("params").table().find("Wmax");
     if (!bound) continue;
     const auto type = std::ranges::find(types, section.get("synapse_type").text(), &SynapseTypeSpec::name);
-    for (const Field& each : bound->node().is_array() ? bound->elements() : std::vector{*bound})
-      note(type - types.begin(), std::abs(each.number()));
+    for (const double each : read_long_array(*bound)) note(type - types.begin(), std::abs(each));
   }
 }
 

@@ -5,28 +5,28 @@
 namespace spikemux::sim {
 namespace {
 
+SourceId neuron_at(const Field& field, std::uint64_t least, const Model& model) {
+  const std::uint64_t id = field.whole_number(least, model.populations.back().last_id());
+  if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
+  field.refuse(fmt::format("{} is {}, but {}", field.key(), id, describe_ids_near(id, model)));
+}
+
 Members::Run read_run(const Field& field, const ModelDraft& draft) {
   const Model& model = draft.model;
-  if (field.node().is_number()) return {read_neuron(field, 1, model), 1};
+  if (field.node().is_number()) return {neuron_at(field, 1, model), 1};
   if (field.node().is_string()) return {draft.neurons_of(field).first, draft.neurons_of(field).size};
   if (!field.node().is_table())
     field.must_be("a population's name, an id, a range of ids, or an array of these");
   const Table ids = field.table();
   ids.allow_only({"first", "last", "step"});
-  const SourceId first = read_neuron(ids.get("first"), 1, model);
-  const SourceId last = read_neuron(ids.get("last"), id_of(model, first), model);
+  const SourceId first = neuron_at(ids.get("first"), 1, model);
+  const SourceId last = neuron_at(ids.get("last"), id_of(model, first), model);
   const auto step =
       static_cast<std::uint32_t>(ids.find("step") ? ids.get("step").whole_number(1, max_sources) : 1);
   return {first, (last - first) / step + 1, step};
 }
 
 }  // namespace
-
-SourceId read_neuron(const Field& field, std::uint64_t least, const Model& model) {
-  const std::uint64_t id = field.whole_number(least, model.populations.back().last_id());
-  if (const std::optional<SourceId> neuron = neuron_with_id(model, id)) return *neuron;
-  field.refuse(fmt::format("{} is {}, but {}", field.key(), id, describe_ids_near(id, model)));
-}
 
 Members read_members(const Field& field, const ModelDraft& draft) {
   Members members;

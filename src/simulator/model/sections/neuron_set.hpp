@@ -9,9 +9,6 @@ namespace spikemux::sim {
 /// `neurons` is an array of ids, or a number n for the population's first n. Without it, all.
 NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population& population);
 
-/// By its id, which must be at least `least`.
-SourceId read_neuron(const Field& field, std::uint64_t least, const Model& model);
-
 /// A population's name, an id, a table with `first`, `last` and `step`, or an ascending array of these.
 Members read_members(const Field& field, const ModelDraft& draft);
 

@@ -79,7 +79,8 @@ void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
-double read_synapse_parameter(const Field& field, SynapseCondition condition);
+/// What a synapse model's parameter must be, and this value is not. Empty if it will do.
+std::string_view broken_demand(double value, SynapseCondition condition);
 /// A type's `individual`, once all else of it is read.
 void read_individual(const Field& names, SynapseTypeSpec& type);
 

@@ -41,7 +41,11 @@ void read_parameters(const Table& params, SynapseModel& model) {
   for_each_parameter(model, [&](std::string_view name, double, SynapseCondition) { names.push_back(name); });
   params.allow_only(names, fmt::format("parameter of {}", name_of(model)));
   for_each_parameter(model, [&](std::string_view name, double& value, SynapseCondition condition) {
-    if (const auto field = params.find(name)) value = read_synapse_parameter(*field, condition);
+    const auto field = params.find(name);
+    if (!field) return;
+    value = field->number_or(infinity);
+    if (const std::string_view demand = broken_demand(value, condition); !demand.empty())
+      field->must_be(demand);
   });
   if (auto* defined = std::get_if<DefinedSynapse>(&model)) return defined->compile();
   if (auto* defined = std::get_if<DefinedRelease>(&model)) return defined->compile();
@@ -81,16 +85,14 @@ SourceId read_transmitter(const Field& field, const ModelDraft& draft) {
 
 }  // namespace
 
-double read_synapse_parameter(const Field& field, SynapseCondition condition) {
+std::string_view broken_demand(double value, SynapseCondition condition) {
   using enum SynapseCondition;
   const bool is_time = condition == time_constant || condition == time_constant_or_zero;
-  const double value = is_time ? field.number_or(infinity) : field.number();
-  if (condition == time_constant && value <= 0) field.must_be("above 0");
-  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0)
-    field.must_be("at least 0");
-  if (condition == not_zero && value == 0) field.must_be("above or below 0");
-  if (condition == fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
-  return value;
+  if (!std::isfinite(value) && !(is_time && value > 0)) return "a finite number";
+  if (condition == time_constant && value <= 0) return "above 0";
+  if ((condition == time_constant_or_zero || condition == not_negative) && value < 0) return "at least 0";
+  if (condition == not_zero && value == 0) return "above or below 0";
+  return condition == fraction && (value < 0 || value > 1) ? "from 0 to 1" : "";
 }
 
 void read_volume_transmitters(const Table& document, ModelDraft& draft) {

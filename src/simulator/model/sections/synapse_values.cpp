@@ -2,18 +2,26 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/limits.hpp"
 #include "simulator/model/sections/neuron_set.hpp"
 #include "simulator/model/sections/receptors.hpp"
+#include "simulator/model/values/packed.hpp"
 #include "simulator/synapses/individual.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-NeuronSet set_of(std::vector<SourceId> neurons) {
-  std::ranges::sort(neurons);
-  neurons.erase(std::unique(neurons.begin(), neurons.end()), neurons.end());
-  const NeuronRange range = {neurons.front(), neurons.back() - neurons.front() + 1};
-  return range.size == neurons.size() ? NeuronSet{range} : NeuronSet{range, std::move(neurons)};
+/// They may come many times, and in any order.
+NeuronSet set_of(const std::vector<SourceId>& neurons) {
+  const auto [first, last] = std::ranges::minmax(neurons);
+  NeuronSet set = {{first, last - first + 1}};
+  std::vector<bool> is_member(set.range.size);
+  for (const SourceId each : neurons) is_member[each - first] = true;
+  for (SourceId each = first; each <= last; ++each) {
+    if (is_member[each - first]) set.listed.push_back(each);
+  }
+  if (set.listed.size() == set.range.size) set.listed = {};
+  return set;
 }
 
 NeuronSet read_ends(const std::optional<Field>& field, const ModelDraft& draft) {
@@ -22,43 +30,60 @@ NeuronSet read_ends(const std::optional<Field>& field, const ModelDraft& draft) 
   if (members.range().size == members.size()) return {members.range()};
   std::vector<SourceId> neurons(members.size());
   for (std::uint32_t nth = 0; nth < members.size(); ++nth) neurons[nth] = members[nth];
-  return set_of(std::move(neurons));
+  return set_of(neurons);
+}
+
+std::vector<std::uint32_t> read_whole_numbers(const Field& field) {
+  if (!is_long_array(field.node())) field.must_be("an array, since the section lists its synapses");
+  std::vector<std::uint32_t> numbers;
+  for (const double each : read_long_array(field)) {
+    if (each < 0 || each > UINT32_MAX || each != std::floor(each))
+      field.refuse(fmt::format("{} must have whole numbers from 0 on, not {}", field.key(), each));
+    numbers.push_back(static_cast<std::uint32_t>(each));
+  }
+  return numbers;
 }
 
 std::vector<SourceId> read_id_column(const Field& field, const Model& model) {
-  std::vector<SourceId> neurons;
-  for (const Field& id : field.elements()) neurons.push_back(read_neuron(id, 1, model));
+  std::vector<SourceId> neurons = read_whole_numbers(field);
+  for (SourceId& each : neurons) {
+    const std::optional<SourceId> neuron = neuron_with_id(model, each);
+    if (!neuron)
+      field.refuse(fmt::format("{} has {}, but {}", field.key(), each, describe_ids_near(each, model)));
+    each = neuron.value_or(0);
+  }
   return neurons;
 }
 
 void read_listed(const Table& table, const Model& model, SynapseValues& section) {
-  std::vector<SourceId> sources = read_id_column(table.get("source"), model);
-  std::vector<SourceId> targets = read_id_column(table.get("target"), model);
-  const std::vector<Field> turns = table.find("turn") ? table.get("turn").elements() : std::vector<Field>();
-  if (sources.empty() || targets.size() != sources.size() ||
-      (table.find("turn") && turns.size() != sources.size()))
+  const std::vector<SourceId> sources = read_id_column(table.get("source"), model);
+  const std::vector<SourceId> targets = read_id_column(table.get("target"), model);
+  const std::vector<std::uint32_t> turns =
+      table.find("turn") ? read_whole_numbers(table.get("turn")) : std::vector<std::uint32_t>(sources.size());
+  if (sources.empty() || targets.size() != sources.size() || turns.size() != sources.size())
     table.refuse("source, target and any turn must have one entry for each listed synapse");
-  for (std::size_t row = 0; row < sources.size(); ++row) {
-    const auto turn = static_cast<std::uint32_t>(turns.empty() ? 0 : turns[row].whole_number(0, UINT32_MAX));
-    section.listed.push_back({sources[row], targets[row], turn});
-  }
+  section.listed.reserve(sources.size());
+  for (std::size_t row = 0; row < sources.size(); ++row)
+    section.listed.push_back({sources[row], targets[row], turns[row]});
   if (std::ranges::adjacent_find(section.listed, std::greater_equal()) != section.listed.end())
     table.refuse("these synapses must be sorted by source, target and turn, and each listed once");
-  section.choice.sources = set_of(std::move(sources));
-  section.choice.targets = set_of(std::move(targets));
+  section.choice.sources = set_of(sources);
+  section.choice.targets = set_of(targets);
 }
 
 SynapseValues::Column read_column(const Field& field, const IndividualParameter& parameter,
                                   SynapseCondition condition, std::size_t rows) {
-  SynapseValues::Column column = {parameter.position, {}};
-  for (const Field& each : field.node().is_array() ? field.elements() : std::vector{field}) {
-    const double value = column.values.emplace_back(read_synapse_parameter(each, condition));
+  SynapseValues::Column column = {parameter.position, read_long_array(field)};
+  for (const double value : column.values) {
+    std::string_view demand = broken_demand(value, condition);
     if (parameter.name == "Wmax" && (value < 0) != (parameter.largest < 0))
-      each.must_be("of the sign that the type's Wmax has");
+      demand = "of the sign that the type's Wmax has";
+    if (!demand.empty()) field.refuse(fmt::format("{} must be {}, not {}", field.key(), demand, value));
     if (std::abs(value) > std::abs(column.largest)) column.largest = value;
   }
-  if (field.node().is_array() && column.values.size() != rows)
-    field.must_be("a number, or an array with one for each listed synapse");
+  if (is_long_array(field.node()) && column.values.size() != rows)
+    field.refuse(
+        fmt::format("{} must be a number, or an array with one for each listed synapse", field.key()));
   return column;
 }
 
@@ -86,7 +111,7 @@ SynapseValues read_section(const Table& table, const ModelDraft& draft) {
   section.port = port_of(read_receptor(table));
   const SynapseTypeSpec& type = draft.model.synapse_types[section.choice.type];
   const Table params = table.get("params").table();
-  const auto is_array = [](const auto& entry) { return entry.second.is_array(); };
+  const auto is_array = [](const auto& entry) { return is_long_array(entry.second); };
   const toml::table& entries = *params.node().as_table();
   if (table.find("turn") || std::any_of(entries.begin(), entries.end(), is_array)) {
     read_listed(table, draft.model, section);
