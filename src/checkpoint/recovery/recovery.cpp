@@ -251,7 +251,9 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   const Findings found = search_folders(context, options, mark, held, observer);
   const auto& [record, summary, choice] = found;
   const bool is_wanted = options.stands(saved);
-  if (is_wanted && choice.step() < saved && !summary && !options.may_recompute) {
+  // A start lacks only its spares, and a refusal tells the user what to do.
+  if (is_wanted && choice.step() < saved && !summary && !options.may_recompute &&
+      !context.witness->refuses_start_at(choice.step())) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));

@@ -21,6 +21,10 @@ class RunWitness {
   Mark last_saved() const { return last_saved_; }
   /// Whether it knows all that the disks do, and so tells what the missing ones have saved.
   bool vouches() const { return vouches_; }
+  /// Whether claim() will refuse the user's command for going on from `step`.
+  bool refuses_start_at(Step step) const {
+    return is_start_ && vouches_ && !accepts_loss_ && step < last_saved_.saved;
+  }
   /// Whether the user has accepted lost steps for this recovery, on any machine.
   bool accepts_loss() const { return accepts_loss_; }
   /// Throws StepPassed if last_saved() lies beyond the call, which a crash may have kept from the marks.

@@ -188,6 +188,17 @@ def test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing(lab):
     lab.check()
 
 
+def test_a_start_that_lacks_saved_state_is_refused_as_without_spares(lab):
+    cluster = Cluster(lab, 3).run_until(20, "--spares", 1, *EVICT)
+    for folder in cluster.folders[:2]:
+        shutil.rmtree(lab.path / folder / "checkpoints")
+    runs = resume_all(cluster, "--duration", 40)
+    expect_kept_steps(runs[:2], 200)
+    runs[2].stop()
+    cluster.resume_until(40, LOST_STEPS)
+    lab.check()
+
+
 def test_the_list_that_a_failed_start_prints_has_its_own_spares_and_racks(lab):
     cluster = Cluster(lab, 3).run_until(20, "--spares", 1, "--racks", "a,b,c", *EVICT)
     runs = [cluster.resume(each, "--duration", 40, "--timeout", 1) for each in (0, 1)]
