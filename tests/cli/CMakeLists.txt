@@ -42,9 +42,9 @@ set(with_readers
     folders/linked_folders folders/machine_files folders/marks folders/mixed_models folders/nested_clusters
     folders/private_files
     input/bad_input input/model_refusals input/printed_commands
-    machines/spelled_hosts
-    models/conductances models/draws models/draws_by_name models/edge_rows models/extreme_neurons
-    models/section_names models/unusual_names
+    machines/shorter_lists machines/spelled_hosts
+    models/adapting_neurons models/conductances models/draws models/draws_by_name models/edge_rows models/extreme_neurons
+    models/receptor_ports models/section_names models/unusual_names
     releases/biased_redraws releases/doubtful_runs releases/earlier_mistakes releases/earlier_releases
     releases/migration releases/mixed_releases
     results/protected_outputs results/readers_of_folders results/readers_of_histories results/sampled_records
