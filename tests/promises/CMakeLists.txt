@@ -23,6 +23,7 @@ if(NOT SPIKEMUX_SANITIZE)
   add_promise_test(replaying scenario.py replaying ${program})
   add_promise_test(slices scenario.py slices ${program})
   add_promise_test(areas scenario.py areas ${program})
+  add_promise_test(spares scenario.py spares ${program})
   add_promise_test(delays scenario.py delays --no-audit --traces ${program})
 endif()
 

@@ -9,17 +9,20 @@ import tomllib
 from pathlib import Path
 
 import command_checks
+import member_checks
 import record_checks
 import waiting_checks
 from evidence import HARMLESS, Evidence
-from history import Fault, History, Line, Read, Sample
+from history import Fault, History, Line, Read, Sample, Testimony
 from reference import UNKNOWN, Reference
 from timeline import witnessed
 
-CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS)
-TIMED_CHECKS = waiting_checks.TIMED_CHECKS
+CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS, *member_checks.CHECKS)
+TIMED_CHECKS = (*waiting_checks.TIMED_CHECKS, *member_checks.TIMED_CHECKS)
 SHOWN_PER_CHECK = 8
 STATUS_LAG_S = 0.25
+SUBJECTS = {"replays": "replaying", "evictions": "going on without", "newcomers": "taking in"}
+SUBJECTS |= {"moves": "moving neurons", "weights that are sent ahead": "weights ahead"}
 
 
 def judge(evidence: Evidence, timed: bool) -> dict[str, list[str]]:
@@ -47,11 +50,14 @@ def summarise(evidence: Evidence) -> None:
         f"{len(history.machines())} machines, {evidence.last_step} steps, {len(history.of(Sample))} samples,",
         f"{len(history.of(Read))} reads, {len(list(waiting_checks.settled_groups(evidence)))} waits over 2 s",
     )
-    if replays := [line for line in history.of(Line) if "replaying" in line.text]:
-        print(f"  {len(replays):3} lines on replays")
+    for subject, words in SUBJECTS.items():
+        if lines := [line for line in history.of(Line) if words in line.text]:
+            print(f"  {len(lines):3} lines on {subject}")
+    if testimonies := history.of(Testimony):
+        print(f"  {len(testimonies):3} readings of the witness")
     for kind in sorted({fault.kind for fault in history.of(Fault)}):
         faults = history.faults([kind])
-        lone = [fault for fault in faults if waiting_checks.finds_run_going(evidence, fault)]
+        lone = [fault for fault in faults if evidence.finds_run_going(fault)]
         times = [t for fault in lone if (t := seconds_to_go_on(history, fault)) < math.inf]
         text = f"  {len(faults):3} {kind:15} {len(lone):3} alone"
         if times and kind not in (*HARMLESS, "stop"):

@@ -2,21 +2,25 @@
 
 import ipaddress
 import math
+import re
 import signal
 
 from evidence import BLOCKING, Evidence, Violations
 from history import Exit, Line, Listeners, Refusal, Sample
 
 ALIVE = ("building", "running", "waiting")
+TOLD = re.compile("evicted|has gone on without these processes")  # The witness may be first.
 LAYOUT_OPTIONS = ("processes", "threads", "workers", "compression", "routing", "sharing", "shares")
 
 
 def _has_cause(evidence: Evidence, ending: Exit) -> bool:
-    """Whether the machine had to leave, a stop was asked for, or a fault lasted for a whole timeout."""
+    """Whether the machine had to leave, a stop was asked for, too much was missing, or a timeout passed."""
     history = evidence.history
     if ending.machine in evidence.evicted_at(ending.end):
         return True
     if any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"])):
+        return True
+    if any(upheaval.begin <= ending.end <= upheaval.end for upheaval in history.faults(["upheaval"])):
         return True
     timeout_s = evidence.timeout_s(ending.begin)
     # Silence counts from the last answer, which came a little before the fault.
@@ -56,7 +60,7 @@ def a_stop_saves_one_step(evidence: Evidence) -> Violations:
     """After a signal to one process, all machines have stopped at one step and saved it."""
     history = evidence.history
     for stop in history.faults(["stop"]):
-        members = set(history.machines()) - evidence.evicted_at(stop.begin)
+        members = set(evidence.members_at(stop.begin))
         later = [s for s in history.within(Sample, stop.begin, math.inf) if s.idle and s.machine in members]
         first = {sample.machine: sample for sample in reversed(later)}.values()
         outcomes = {(s.state, step) for s in first for step in (s.done_step, s.last_saved_step)}
@@ -74,7 +78,7 @@ def evicted_machines_stay_out(evidence: Evidence) -> Violations:
         later = history.within(Sample, parting, eviction.end)
         for machine in eviction.machines:
             endings = [e for e in history.of(Exit, machine) if eviction.begin <= e.end <= eviction.end]
-            if not any(e.status == 3 and "evicted" in evidence.last_words(e) for e in endings):
+            if not any(e.status == 3 and TOLD.search(evidence.last_words(e)) for e in endings):
                 yield eviction, f"machine {machine} never said that it was evicted"
             # A machine that is cut off may know of one more done interval than the others.
             limit = left_at + evidence.interval_steps

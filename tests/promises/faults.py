@@ -155,30 +155,8 @@ class Faults:
 
     def slow_machine(self) -> None:
         """One machine computes for a quarter of the time, until neurons move. A fault may strike the move."""
-        machine = next(self._to_slow_down)
-        pids, moves = machine.ranks(), machine.times_said("moving neurons")
-
-        def has_moved() -> bool:
-            send(pids, signal.SIGSTOP)
-            time.sleep(0.03)
-            send(pids, signal.SIGCONT)
-            return machine.times_said("moving neurons") > moves
-
-        with self._logged("slow_machine", machines=[machine.index]):
-            wait_until(has_moved, "a rebalancing", 0.01)
+        self._slow_down(next(self._to_slow_down), ("moving neurons",))
         self._random.choice([self.kill, self.crash, self.pause, self.empty_disk, lambda: None])()
-
-    def eviction(self) -> None:
-        """The run goes on without a machine, and perhaps a second one. A stop and a resume take them back."""
-        site = self._site
-        with contextlib.ExitStack() as evictions:
-            for _ in range(self._random.choice([1, 2])):
-                machine = self._random.choice([site.members()[0], *site.members()])
-                evictions.enter_context(self._evicted(machine))
-                self._random.choice([self.kill, self.pause, lambda: None])()
-                site.wait_for_a_new_save()
-            self.stop()
-        site.boot_all()
 
     def pause_machine(self) -> None:
         machine = self._any_machine()
@@ -224,7 +202,7 @@ class Faults:
         self._site.boot_all()
 
     def empty_disk(self) -> None:
-        self._crash("empty_disk", lambda machine: shutil.rmtree(machine.folder))
+        self._crash("empty_disk", lambda machine: _remove(machine.folder))
 
     def damaged_disk(self) -> None:
         self._crash("damaged_disk", lambda machine: self._damage(machine.folder))
@@ -260,7 +238,7 @@ class Faults:
     def stranger(self) -> None:
         """A machine with the wrong secret asks to take the last one's place."""
         last = self._site.machines[-1]
-        port = reserve_ports(PORTS_PER_MACHINE, self._site.held_ports)
+        port = reserve_ports(PORTS_PER_MACHINE, self._site.held)
         hosts = ",".join([*self._site.hosts[:-1], f"127.0.0.1:{port}"])
         folder, secret = self._site.root / "stranger", new_secret(self._site.root / "wrong-secret")
         options = ["--hosts", hosts, "--host-index", str(last.index), "--secret-file", str(secret)]
@@ -273,6 +251,8 @@ class Faults:
         with self._logged("stop"):
             send([pid], self._random.choice([signal.SIGINT, signal.SIGTERM, signal.SIGUSR1]))
             self._site.wait_for_the_end()
+        for machine in self._site.outside:  # Its recorder would repeat its command.
+            machine.crash()
 
     @contextlib.contextmanager
     def _logged(self, kind: str, **targets: list[int]) -> Iterator[None]:
@@ -299,21 +279,17 @@ class Faults:
         alive = {pid for machine in self._site.machines for pid in machine.processes()}
         send([pid for pid in pids if pid in alive], signal.SIGCONT)
 
-    @contextlib.contextmanager
-    def _evicted(self, machine: Machine) -> Iterator[None]:
-        """The machine sleeps, or has hanging ranks, and wakes once the others have gone on."""
-        sleepers = self._random.choice([machine.processes(), machine.ranks()])
-        old = set(machine.processes())
-        with self._logged("eviction", machines=[machine.index]):
-            send(sleepers, signal.SIGSTOP)
-            self._site.evicted.append(machine)
-            for _ in range(2):  # The first may be a save that was under way.
-                self._site.wait_for_a_new_save()
-            send([pid for pid in sleepers if pid in machine.processes()], signal.SIGCONT)
-            wait_until(lambda: old.isdisjoint(machine.processes()), "an evicted machine to leave")
-            machine.crash()  # or its next command would be taken back
-            yield
-        self._site.evicted.remove(machine)
+    def _slow_down(self, machine: Machine, until_said: tuple[str, ...]) -> None:
+        pids, said = machine.ranks(), sum(map(machine.times_said, until_said))
+
+        def has_moved() -> bool:
+            send(pids, signal.SIGSTOP)
+            time.sleep(0.03)
+            send(pids, signal.SIGCONT)
+            return sum(map(machine.times_said, until_said)) > said
+
+        with self._logged("slow_machine", machines=[machine.index]):
+            wait_until(has_moved, "a rebalancing", 0.01)
 
     def _resume_otherwise(self) -> None:
         self._site.layout = self._site.layout.redrawn(self._random, len(self._site.machines))
@@ -327,7 +303,8 @@ class Faults:
 
     def _any_machine(self) -> Machine:
         """The first machine has more duties than the others, so it is drawn more often."""
-        return self._random.choice([self._site.machines[0], *self._site.machines])
+        present = [machine for machine in self._site.machines if machine not in self._site.absent]
+        return self._random.choice([present[0], *present])
 
     def _some_ranks(self, count: int) -> tuple[list[int], list[int]]:
         pids = self._site.pids_by_rank()

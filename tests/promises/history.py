@@ -60,6 +60,15 @@ class Sample(Event):
     last_saved_step: int
     waiting_for: list[int]
     pids: list[int]
+    evicted: list[int] = field(default_factory=list)
+    witness_away: str | None = None
+
+
+@dataclass
+class Testimony(Event):
+    """The last saved step that the run's witness named."""
+
+    step: int
 
 
 @dataclass

@@ -19,6 +19,7 @@ class Layout:
     shares: str | None = None  # Releases before this option must not be given it.
     evict_after: int | str | None = None  # Likewise.
     weights_every: str | None = None  # Likewise.
+    spares: int | None = None  # Likewise.
     sharings: ClassVar[tuple[str, ...]] = ("by-source", "by-source", "by-target")
 
     def options(self) -> list[str]:

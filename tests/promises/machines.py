@@ -7,6 +7,7 @@ import secrets
 import signal
 import subprocess
 import sys
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -91,14 +92,16 @@ class Site:
         self.launcher: str | None = None
         self.common_options: list[str] = []
         self.recorder_options: list[str] = []
-        self.evicted: list[Machine] = []
-        self.held_ports = contextlib.ExitStack()
+        self.witness: str | None = None
+        self.absent: list[Machine] = []  # Kept down or asleep.
+        self.outside: list[Machine] = []  # Spares and evicted machines, as of the last save that was awaited.
+        self.held = contextlib.ExitStack()
 
     def add_all_on_loopback(self, program: Path, privileged: bool, disk_mb: int = 128) -> None:
         if privileged:
             self.network, self.disks = Network(), Disks()
         secret = new_secret(self.root / "secret")
-        first = reserve_ports(self.count * PORTS_PER_MACHINE, self.held_ports)
+        first = reserve_ports(self.count * PORTS_PER_MACHINE, self.held)
         ports = [first + i * PORTS_PER_MACHINE for i in range(self.count)]
         self.hosts = [f"127.0.0.1:{port}" for port in ports]
         for i, port in enumerate(ports):
@@ -113,12 +116,13 @@ class Site:
 
     def options(self) -> list[str]:
         processes = [] if self.launcher else ["--processes", str(self.layout.processes)]
-        return [*self.common_options, *self.layout.options(), *processes]
+        witness = ["--witness", self.witness] if self.witness else []
+        return [*self.common_options, *self.layout.options(), *processes, *witness]
 
-    def boot(self, machine: Machine, fresh: bool = False) -> None:
+    def boot(self, machine: Machine, fresh: bool = False, flags: Sequence[str] = ()) -> None:
         wrapper = ["--wrapper", f"{self.launcher} -n {self.layout.processes}"] if self.launcher else []
         own = [*wrapper, *self.recorder_options, "--model", str(self.model), *["--fresh"] * fresh]
-        machine.boot(own, self.options())
+        machine.boot([*own, *(f"--once={flag}" for flag in flags)], self.options())
 
     def boot_all(self, fresh: bool = False) -> None:
         for machine in self.machines:
@@ -133,10 +137,10 @@ class Site:
             machine.crash()
             if self.disks:
                 self.disks.unmount(machine.folder.parent)
-        self.held_ports.close()
+        self.held.close()
 
     def members(self) -> list[Machine]:
-        return [machine for machine in self.machines if machine not in self.evicted]
+        return [machine for machine in self.machines if machine not in self.absent + self.outside]
 
     def ranks(self) -> list[int]:
         return [pid for machine in self.members() for pid in machine.ranks()]
@@ -145,24 +149,40 @@ class Site:
         """Without the machines that are starting, whose ranks cannot be told yet."""
         share, extra = divmod(self.layout.processes, self.count)
         found: dict[int, int] = {}
-        for machine in self.machines:
-            i, pids, ours = machine.index, machine.status()["pids"], machine.processes()
-            if len(pids) == share + (i < extra) and machine not in self.evicted:
-                found |= {r: pid for r, pid in enumerate(pids, i * share + min(i, extra)) if pid in ours}
+        first = 0
+        for machine in self.members():
+            pids, ours, count = machine.status()["pids"], machine.processes(), share + (machine.index < extra)
+            if len(pids) == count:
+                found |= {rank: pid for rank, pid in enumerate(pids, first) if pid in ours}
+            first += count
         return found
 
     def saved_step(self) -> int:
         return max(machine.status().get("last_saved_step", 0) for machine in self.machines)
 
-    def wait_for_a_new_save(self) -> None:
+    def wait_for_a_new_save(self, unless: Callable[[], bool] = lambda: False) -> None:
+        """By all machines that are not absent, or by as many as the spares leave places for."""
         before = self.saved_step()
+        most_outside = max(self.layout.spares or 0, len(self.absent))
+        left_out_by: dict[int, list[int]] = {}
 
-        def has_saved(machine: Machine) -> bool:
-            status = machine.status()
-            return status["state"] == "running" and status["last_saved_step"] > before
+        def have_saved() -> bool:
+            outside = []
+            for machine in self.machines:
+                if machine not in self.absent and machine.index not in left_out_by:
+                    status = machine.status()
+                    if status["state"] == "running" and status["last_saved_step"] > before:
+                        left_out_by[machine.index] = status.get("evicted", [])
+                outside += [machine.index] * (machine.index not in left_out_by)
+                if len(outside) > most_outside:
+                    return False
+            if any(named != outside for named in left_out_by.values()):
+                left_out_by.clear()
+                return False
+            self.outside = [self.machines[index] for index in outside]
+            return True
 
-        for machine in self.members():
-            wait_until(lambda: has_saved(machine), f"a save after step {before}")  # noqa: B023
+        wait_until(lambda: have_saved() or unless(), f"a save after step {before}")
 
     def wait_for_the_end(self) -> None:
         wait_until(lambda: not any(machine.is_up() for machine in self.members()), "all commands to end")

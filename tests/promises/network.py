@@ -38,6 +38,10 @@ class Network:
         )
         return group
 
+    def add_server(self, port: int) -> int:
+        """Returns its number in the links of a cut."""
+        return self.add_machine(port, port) - FIRST_GROUP
+
     @contextlib.contextmanager
     def cut(self, links: list[tuple[int, int]], reset: bool = False) -> Iterator[None]:
         """Loses, or answers with a reset, all that goes from each link's first machine to its second."""

@@ -1,20 +1,16 @@
 """The promises on the record and on what is saved."""
 
-import bisect
 import itertools
 import math
 import re
-from collections.abc import Callable
 
 from evidence import Evidence, Violations
-from history import Exit, Lags, Line, Read, Refusal, Sample, Start
+from history import Exit, Line, Read, Refusal, Sample, Start
 from reference import UNKNOWN
 
 COUNTS = ("record_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # A rank publishes its state a moment after it has read it.
 STATUS_DELAY_S = 1.0
-# What the beacons leave of the difference between two machines' clocks.
-CLOCK_ERROR_S = 0.05
 GOING_ON = re.compile(r"going on from step (\d+)")
 
 
@@ -83,16 +79,9 @@ def saved_never_goes_back(evidence: Evidence) -> Violations:
                 yield later, f"last_saved_step fell from {earlier.last_saved_step} to {later.last_saved_step}"
 
 
-def _saved_by(evidence: Evidence) -> Callable[[float], int]:
-    claims = evidence.saved_claims()
-    highest = [0, *itertools.accumulate((step for _, step in claims), max)]
-    error_s = CLOCK_ERROR_S if evidence.history.of(Lags) else 0.0
-    return lambda time: highest[bisect.bisect(claims, (time - error_s, math.inf))]
-
-
 def resumes_at_saved(evidence: Evidence) -> Violations:
     """No command or recovery starts before a step that any machine had reported as saved."""
-    saved_by = _saved_by(evidence)
+    saved_by = evidence.saved_by()
     endings = evidence.history.of(Exit)
     for ending in endings:
         # A report covers the oldest of the commands that ended together.
@@ -117,7 +106,7 @@ def recoveries_name_a_saved_step(evidence: Evidence) -> Violations:
     No step is saved while a rank has yet to write that line, unless the others have evicted it. MPI passes
     lines on later, but there each recovery is a command of its own.
     """
-    saved_by = _saved_by(evidence)
+    saved_by = evidence.saved_by()
     for line in evidence.history.of(Line):
         if not (said := GOING_ON.search(line.text)):
             continue

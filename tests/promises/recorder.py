@@ -40,7 +40,7 @@ class Recorder:
     def record(self) -> None:
         run = ["run", str(self._settings.model), "--out", str(self._folder)]
         resume = ["resume", str(self._folder)]
-        command = run if self._settings.fresh else resume
+        command = [*(run if self._settings.fresh else resume), *self._settings.once]
         self._sample_between_commands()
         watchers = [
             threading.Thread(target=self._repeat, args=(self._sample, self._settings.sample_every)),
@@ -124,8 +124,9 @@ class Recorder:
             return None
         status = json.loads(answer.stdout)
         promised = [status[key] for key in ("state", "done_step", "last_saved_step", "waiting_for", "pids")]
+        occasional = status.get("evicted", []), status.get("witness_away")
         written_step = self._written_step()
-        sample = Sample(self._machine, begin, time.time(), idle, written_step, *promised)
+        sample = Sample(self._machine, begin, time.time(), idle, written_step, *promised, *occasional)
         self._log.add(sample)
         return sample
 
@@ -163,6 +164,7 @@ def main() -> None:
     parser.add_argument("--machine", type=int, default=0, help="the host index")
     parser.add_argument("--model", type=Path, required=True)
     parser.add_argument("--fresh", action="store_true", help="begin with `run`, instead of `resume`")
+    parser.add_argument("--once", action="append", default=[], help="a flag for the first command only")
     parser.add_argument("--wrapper", default="", help="such as 'mpirun -n 4'")
     parser.add_argument("--sample-every", type=float, default=0.1, metavar="SECONDS")
     parser.add_argument("--read-every", type=float, default=0.7, metavar="SECONDS")

@@ -15,11 +15,13 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import checker
+from churn import Churn
 from faults import Faults
 from inherited import reset_signals
 from layouts import Blocks, Layout
 from machines import HERE, Site, with_recorders
 from processes import StuckError, wait_until
+from witness import Etcd, Folder, Witness
 
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
@@ -37,6 +39,7 @@ class Scenario:
     model: str = "bursting.toml"
     launcher: str | None = None
     checkpoint_every: str = "1.5"
+    has_witnesses: bool = False  # Named ones, which faults can strike. Else the run finds its own.
 
 
 def plain(processes: tuple[int, int], routing: str) -> tuple[Layout, Layout]:
@@ -65,6 +68,20 @@ REPLAYS = ("damaged_slices", "damaged_log", "fault_in_a_replay", "empty_disk", "
 SLICED = (Layout(5, 2, 2, weights_every="8checkpoints"), Layout(4, 2, weights_every="3checkpoints"))
 BROKEN_LINKS = ("kill", "damaged_slices", "lost_disk_in_a_replay", "old_disk", "crash_and_change")
 LOSSES = ("eviction", "damaged_disk")
+SPARING = (Layout(4, 1, evict_after=3, weights_every="8checkpoints", spares=1), Layout(4, 2, spares=0))
+MOVING = (Layout(4, 1, shares="auto", evict_after=6, weights_every="8checkpoints"), Layout(5, 2))
+ON_THE_MOVE = (*("fault_in_a_move",) * 3, "fault_in_a_return")
+COMINGS = ("eviction", "replacement", "witness_outage", "all_disks_old", "restart_without_the_evicted")
+CHURN = (*COMINGS, "fault_in_an_eviction", "fault_in_a_return", "next_disk", "lost_half")
+CHURN += (
+    "fault_without_the_witness",
+    "old_witness",
+    "lost_witness",
+    "moved_witness",
+    "kill",
+    "pause",
+    "crash",
+)
 
 
 def blocks(model: str, weights_every: str | None) -> Scenario:
@@ -72,6 +89,22 @@ def blocks(model: str, weights_every: str | None) -> Scenario:
     last = replace(first, processes=4, threads=3, shares="1,3,0.5,1")
     long = (*JOINED, *UNSETTLING, *STALLS, *(BROKEN_LINKS if weights_every else ()))
     return Scenario(4, first, last, (*PENDING, "empty_disk"), long, model, checkpoint_every="6")
+
+
+def drawn_churn(seed: int) -> Scenario:
+    """The seed chooses the machines, their spares, the model and the way of saving."""
+    choose = random.Random(f"churn {seed}").choice
+    machines = choose([3, 4, 4, 5, 5, 6, 6, 8, 9])
+    spares = min(choose([0, 0, 1, 2]), machines - 3)
+    model = choose(["areas.toml", "areas.toml", "sheet.toml", "bursting.toml", "delays.toml"])
+    saving = choose(["3checkpoints", "8checkpoints", "16checkpoints", "100", "checkpoint"])
+    first = Layout(machines + choose([0, 0, 1, 3]), choose([1, 2]), evict_after=6, spares=spares)
+    first = replace(first, routing=choose(["auto", "routed"]), sharing=choose(["auto", "by-block"]))
+    first = replace(first, shares=choose(["auto", "equal"]), weights_every=saving)
+    last = replace(first, processes=machines + choose([0, 2]), spares=0)
+    faults = CHURN + ("two_lost_disks",) * (saving == "checkpoint" and machines - spares >= 4)
+    every = choose(["1.5", "6", "6", "30"])
+    return Scenario(machines, first, last, faults, faults, model, checkpoint_every=every, has_witnesses=True)
 
 
 SCENARIOS = {
@@ -89,6 +122,8 @@ SCENARIOS = {
     "delays": Scenario(3, *LONG_ROWS, PENDING, (*JOINED, *UNSETTLING), "delays.toml", checkpoint_every="6"),
     "balancing": Scenario(4, *BALANCING, MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
     "evicting": Scenario(5, *EVICTING, LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
+    "spares": Scenario(4, *SPARING, COMINGS, CHURN, "areas.toml", checkpoint_every="6", has_witnesses=True),
+    "moving": Scenario(4, *MOVING, ON_THE_MOVE, ON_THE_MOVE, checkpoint_every="30", has_witnesses=True),
     "tiles": Scenario(2, *TILED, STALLS, (*JOINED, *UNSETTLING, *STALLS), "tiles.toml", checkpoint_every="6"),
     "replaying": Scenario(
         3, *BRIEF, REPLAYS, (*JOINED, *UNSETTLING, *STALLS, *REPLAYS), checkpoint_every="6"
@@ -126,12 +161,23 @@ def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults:
     site.boot_all()
 
 
+def set_up_witnesses(site: Site, settings: argparse.Namespace) -> list[Witness]:
+    """The run begins with the first, and may move to the other."""
+    other = Etcd(site, "etcd", settings.etcd.resolve()) if settings.etcd else Folder(site, "other-witness")
+    witnesses = [Folder(site, "witness"), other][:: 1 if settings.seed % 2 else -1]
+    site.witness = witnesses[0].address
+    witnesses[0].is_trusted = True
+    return witnesses
+
+
 def play(site: Site, scenario: Scenario, settings: argparse.Namespace) -> None:
     draws = random.Random(settings.seed)
-    faults = Faults(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout)
+    witnesses = set_up_witnesses(site, settings) if scenario.has_witnesses else []
+    faults = Churn(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout, witnesses)
     usual = scenario.long if settings.long else scenario.short
     if settings.privileged:
-        usual += ("blackout", *(OUTAGES if scenario.machines > 1 else ()))
+        outages = (*OUTAGES[:3], "long_split", "long_split") if scenario.first.evict_after else OUTAGES
+        usual += ("blackout", *(outages if scenario.machines > 1 else ()))
     kinds = settings.only or usual
     set_end(site, settings, FAR_END_MS)
     if settings.earlier:
@@ -140,7 +186,7 @@ def play(site: Site, scenario: Scenario, settings: argparse.Namespace) -> None:
         site.boot_all(fresh=True)
     site.wait_for_a_new_save()
     for _ in range(settings.rounds):
-        for kind in draws.sample(kinds, len(kinds)):
+        for kind in draws.sample(kinds, len(kinds))[: settings.most]:
             time.sleep(draws.uniform(0.3, 0.8) if settings.long else draws.uniform(0.0, 0.1))
             getattr(faults, kind)()
             site.wait_for_a_new_save()
@@ -155,12 +201,14 @@ def play(site: Site, scenario: Scenario, settings: argparse.Namespace) -> None:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("scenario", choices=[*SCENARIOS, "churn"])
     parser.add_argument("--program", type=Path, required=True)
     parser.add_argument("--earlier", type=Path, help="a release that begins the run, and gives the reference")
     parser.add_argument("--model", type=Path, help="with steps of 0.1 ms, in place of the scenario's")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
+    parser.add_argument("--most", type=int, metavar="COUNT", help="so many kinds of fault in each round")
+    parser.add_argument("--etcd", type=Path, metavar="PROGRAM", help="makes one of the named witnesses etcd")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="in place of the scenario's faults")
     parser.add_argument("--long", action="store_true", help="longer faults, and judge the time limits too")
     parser.add_argument(
@@ -177,12 +225,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
     settings = parser.parse_args()
     settings.timeout = 10 if settings.long else 100
-    settings.checkpoint_every = settings.checkpoint_every or SCENARIOS[settings.scenario].checkpoint_every
     return settings
 
 
 def chosen_scenario(settings: argparse.Namespace) -> Scenario:
-    scenario = SCENARIOS[settings.scenario]
+    scenario = SCENARIOS.get(settings.scenario) or drawn_churn(settings.seed)
     names = ("routing", "sharing", "weights_every")
     changes = {name: value for name in names if (value := getattr(settings, name))}
     first, last = (replace(layout, **changes) for layout in (scenario.first, scenario.last))
@@ -193,6 +240,7 @@ def main() -> int:
     reset_signals()
     settings = parse_arguments()
     scenario = chosen_scenario(settings)
+    settings.checkpoint_every = settings.checkpoint_every or scenario.checkpoint_every
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
     root.mkdir(parents=True, exist_ok=True)
     program, model = settings.program.resolve(), settings.model or HERE / scenario.model

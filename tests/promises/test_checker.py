@@ -8,9 +8,24 @@ from dataclasses import replace
 from typing import Any
 
 import checker
+import member_checks
 from beacon import Beacon, silence_between
 from evidence import Evidence
-from history import Event, Exit, Fault, History, Lags, Line, Listeners, Read, Refusal, Sample, Silence, Start
+from history import (
+    Event,
+    Exit,
+    Fault,
+    History,
+    Lags,
+    Line,
+    Listeners,
+    Read,
+    Refusal,
+    Sample,
+    Silence,
+    Start,
+    Testimony,
+)
 from reference import Reference
 from timeline import witnessed
 
@@ -135,6 +150,52 @@ DOCTORED: list[tuple[str, Doctoring]] = [
 ]
 
 
+def working(time: float, step: int, evicted: list[int]) -> Sample:
+    return replace(sample(0, time, "running", step), evicted=evicted)
+
+
+def with_spares() -> list[Event]:
+    """A run begins with a spare, which replaces a lost machine. The witness is away, and starts are refused.
+
+    Only the checks of members judge it.
+    """
+    arguments = ["spikemux", "run", *OPTIONS, "--evict-after", "6", "--spares", "1"]
+    return [
+        *(Start(machine, 0, 0, arguments) for machine in range(3)),
+        Line(2, 0.5, 0.5, "the run goes on without this machine, which waits for a place in it"),
+        *(working(1, 15, [2]), working(2, 30, [2]), Testimony(-1, 2.1, 2.1, 30)),
+        *(Fault(-1, 3, 3, "down", [1]), working(10, 45, [1]), sample(2, 10, "running", 45)),
+        *(Fault(-1, 11, 20, "witness_outage"), Testimony(-1, 20, 20, 45)),
+        replace(sample(0, 17, "waiting", 60), last_saved_step=45, witness_away="it does not answer"),
+        *(working(time, 15 * time, [1]) for time in range(21, 35)),
+        Refusal(0, 40, 40, "old_disks", 2, "or add --accept-lost-steps"),
+        Refusal(0, 41, 41, "lost_witness", 2, "add --new-witness"),
+        Refusal(0, 42, 42, "short_start", 3, "to leave out b: spikemux resume"),
+    ]
+
+
+def idle_spare(events: list[Event]) -> list[Event]:
+    return [replace(e, evicted=[1, 2]) if isinstance(e, Sample) and e.evicted == [1] else e for e in events]
+
+
+DOCTORED_MEMBERS: list[tuple[str, Doctoring]] = [
+    ("witness_names_what_is_saved", change(Testimony, 2.1, step=15)),
+    ("witness_names_what_is_saved", change(Sample, 17, last_saved_step=60)),
+    ("unsafe_starts_are_refused", change(Refusal, 40, status=3)),
+    ("unsafe_starts_are_refused", change(Refusal, 40, message="to go on: spikemux resume")),
+    ("unsafe_starts_are_refused", change(Refusal, 41, message="going on from step 15; --new-witness")),
+    ("unsafe_starts_are_refused", change(Refusal, 42, status=-9)),
+    ("spares_begin_outside", change(Sample, 2, evicted=[])),
+    ("spares_begin_outside", change(Sample, 2, evicted=[1])),
+    ("only_the_struck_are_evicted", change(Fault, 3, machines=[2])),
+    ("only_the_struck_are_evicted", change(Fault, 3, begin=7, end=7)),
+    ("only_the_struck_are_evicted", change(Sample, 21, evicted=[1, 2])),
+    ("free_places_are_filled", idle_spare),
+    ("an_absent_witness_is_named", change(Sample, 17, state="running")),
+    ("an_absent_witness_is_named", change(Sample, 17, witness_away=None)),
+]
+
+
 def judge(events: list[Event]) -> dict[str, list[str]]:
     return checker.judge(
         Evidence(witnessed(History(events)), Reference(REPORT, {None: RECORD, "V": TRACE})), timed=True
@@ -149,6 +210,19 @@ class CheckerTest(unittest.TestCase):
         for number, (check, doctor) in enumerate(DOCTORED):
             with self.subTest(check, number=number):
                 self.assertIn(check, judge(doctor(honest())))
+
+    def test_judges_the_members_and_the_witness(self) -> None:
+        checks = {check.__name__ for check in (*member_checks.CHECKS, *member_checks.TIMED_CHECKS)}
+        self.assertEqual(checks & judge(with_spares()).keys(), set())
+        for number, (check, doctor) in enumerate(DOCTORED_MEMBERS):
+            with self.subTest(check, number=number):
+                self.assertIn(check, judge(doctor(with_spares())))
+
+    def test_an_upheaval_excuses_only_status_3_and_only_while_it_lasts(self) -> None:
+        events = [e for e in honest() if not isinstance(e, Fault) or e.kind != "pause"]
+        for end, status, rejected in ((21, 3, False), (20, 3, True), (21, 1, True), (21, 2, True)):
+            doctored = change(Exit, 13, status=status)([*events, Fault(-1, 3, end, "upheaval")])
+            self.assertEqual("exit_statuses" in judge(doctored), rejected, (end, status))
 
     def test_only_brief_checkpoints_keep_an_anchor(self) -> None:
         for every, rejected in (("checkpoint", True), ("5", False)):
@@ -203,7 +277,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
-        self.assertEqual(checks, {check for check, _ in DOCTORED})
+        self.assertEqual(checks, {check for check, _ in DOCTORED + DOCTORED_MEMBERS})
 
 
 def seen_by_beacons(events: list[Event]) -> list[Event]:

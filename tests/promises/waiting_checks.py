@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from evidence import BLOCKING, CUTS, HARMLESS, Evidence, Violations
+from evidence import BLOCKING, CUTS, Evidence, Violations
 from history import Exit, Fault, Line, Sample
 
 AGREEMENT_S = 2.0
@@ -19,9 +19,9 @@ def done_stays_behind(evidence: Evidence) -> Violations:
     for fault in evidence.history.faults(["pause", "link_cut", *CUTS]):
         period = evidence.checkpoint_steps(fault.begin)
         samples = evidence.history.within(Sample, fault.begin, _end_of_wait(evidence, fault))
-        if period is None or not finds_run_going(evidence, fault):
+        if period is None or not evidence.finds_run_going(fault):
             continue
-        for machine in {sample.machine for sample in samples}:
+        for machine in {sample.machine for sample in samples} & {*evidence.members_at(fault.begin)}:
             witness = [sample for sample in samples if sample.machine == machine][-1]
             if witness.written_step is not None:
                 due = (witness.written_step // period + 1) * period
@@ -32,28 +32,20 @@ def done_stays_behind(evidence: Evidence) -> Violations:
 
 
 def _end_of_wait(evidence: Evidence, fault: Fault) -> float:
-    return min(fault.end, fault.begin + evidence.timeout_s(fault.begin) - AGREEMENT_S)
-
-
-def finds_run_going(evidence: Evidence, fault: Fault) -> bool:
-    """Whether the fault struck a running simulation, and had it to itself."""
-    history = evidence.history
-    others = [f for f in history.of(Fault) if f is not fault and f.kind not in HARMLESS]
-    if any(f.begin <= fault.end and fault.begin <= f.end for f in others):
-        return False
-    since = max((f.end for f in others if f.end < fault.begin), default=-math.inf)
-    before = {s.machine: s.state for s in history.within(Sample, since, fault.begin)}
-    return [before.get(machine) for machine in history.machines()] == ["running"] * len(history.machines())
+    limit_s = min(evidence.timeout_s(fault.begin), evidence.evict_after_s(fault.begin))
+    return min(fault.end, fault.begin + limit_s - AGREEMENT_S)
 
 
 def settled_groups(evidence: Evidence) -> Iterator[tuple[Fault, list[Sample], set[int]]]:
     """For each lone fault and each group that can still talk: its samples after 2 s, and whom it misses."""
     machines = evidence.history.machines()
     for fault in evidence.history.faults(BLOCKING):
-        if not finds_run_going(evidence, fault):
+        if not evidence.finds_run_going(fault):
             continue
         samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
         everyone, hit = evidence.ranks_of(machines, fault.begin), evidence.hit_ranks(fault)
+        if not hit or hit == everyone:  # Only spares are missing.
+            continue
         for group in [everyone - hit, *([hit] if fault.kind in CUTS else [])]:
             hosts = [machine for machine in machines if evidence.ranks_of([machine], fault.begin) & group]
             if seen := [sample for sample in samples if sample.machine in hosts]:
@@ -94,12 +86,13 @@ def name_both_ends(evidence: Evidence) -> Violations:
         samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
         # A routed run does not use every link.
         unused = all(len({s.done_step for s in samples if s.machine == m}) > 1 for m in fault.machines)
-        if (unused and not parted) or not finds_run_going(evidence, fault):
+        unused |= not {*fault.machines} <= {*evidence.members_at(fault.begin)}
+        if (unused and not parted) or not evidence.finds_run_going(fault):
             continue
         ends = [evidence.ranks_of([machine], fault.begin) for machine in fault.machines]
         last_steps = {sample.machine: sample.done_step for sample in samples}
         acknowledged = _written_by_all(evidence, fault, samples) if parted else math.inf
-        for sample in samples:
+        for sample in (s for s in samples if s.machine in evidence.members_at(fault.begin)):
             named = set(sample.waiting_for)
             far_ends = [end for end, m in zip(ends, fault.machines, strict=True) if m != sample.machine]
             right = named <= ends[0] | ends[1] and all(named & end for end in far_ends)
@@ -124,7 +117,8 @@ def timeouts_end_the_wait(evidence: Evidence) -> Violations:
     for fault, samples, _ in settled_groups(evidence):
         deadline = fault.begin + evidence.timeout_s(fault.begin) + GRACE_S
         ended = {e.machine for e in evidence.history.of(Exit) if fault.begin <= e.end <= deadline}
-        if fault.end > deadline and (late := {sample.machine for sample in samples} - ended):
+        evicts = evidence.evict_after_s(fault.begin) < math.inf
+        if fault.end > deadline and not evicts and (late := {sample.machine for sample in samples} - ended):
             yield fault, f"machines {sorted(late)} waited past the timeout"
 
 
