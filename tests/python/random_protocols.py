@@ -1,4 +1,4 @@
-"""The part of a seeded script that sets and reads the parameters of connections. It has draws of its own."""
+"""The part of a seeded script that sets parameters of connections and freezes neurons, by its own draws."""
 
 import random
 
@@ -21,6 +21,10 @@ class Protocol:
         synapse = {"synapse_model": "tuned", "weight": 4 * script.unit}
         for delay in self.draw.choice([[4.0], [4.0, 9.0]]):
             self.nest.Connect(script.neurons, script.second, rule, synapse | {"delay": delay})
+        self.parrot = self.nest.Create("parrot_neuron")
+        self.freezable = self.nest.Create(script.model, 4, {"I_e": [500.0, 800.0, 1100.0, 1400.0]})
+        self.nest.Connect(self.freezable, script.second + self.parrot, syn_spec={"delay": 4.0})
+        self.nest.Connect(script.second, self.parrot, syn_spec=synapse | {"delay": 4.0, "receptor_type": 1})
         if self.draw.random() < 0.5:
             self.set(self.nest.GetConnections(synapse_model="tuned"), is_each=True)
 
@@ -51,6 +55,9 @@ class Protocol:
             self.script.readings.append(sorted(zip(*synapses.get(keys).values(), strict=True)))
 
     def act(self):
+        if self.draw.random() < 0.2:
+            self.freezable[self.draw.randrange(4)].frozen = True
+            self.script.readings += [self.freezable.V_m, self.parrot.t_spike]
         for action in self.draw.choices(["one value", "each", "read"], k=self.draw.choice([0, 0, 1, 3])):
             if len(synapses := self.some()) > 0:
                 self.read(synapses) if action == "read" else self.set(synapses, action == "each")

@@ -66,7 +66,8 @@ class Neurons:
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 
     def are_frozen(self, offsets: Any) -> NDArray[np.bool_]:
-        return np.asarray(np.broadcast_to(self.values["frozen"], self.size)[offsets], bool)
+        """A copy, since a later `set` changes the values in place."""
+        return np.array(np.broadcast_to(self.values["frozen"], self.size)[offsets], bool)
 
     def changed(
         self, offsets: NDArray[Any], values: Table, lists: Lists, state: list[str], settings: Settings

@@ -51,6 +51,7 @@ for change in (
     "neurons[1].V_m = -61.0; current.frozen = train.frozen = True",
     "neurons[3].frozen = True; neurons[3].frozen = False; current.frozen = train.frozen = False",
     "neurons.V_m = -66.0",
+    "neurons[0].frozen = True",
     "neurons.frozen = True",
 ):
     exec(change)
