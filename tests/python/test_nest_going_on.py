@@ -83,6 +83,21 @@ def test_a_closed_loop_that_is_stopped_twice_goes_on(first, second, whole, tmp_p
     assert json.loads((tmp_path / "kept/run-1/report.json").read_text())["first_step"] > 1000
 
 
+def test_a_program_that_is_killed_as_it_goes_on_does_not_cost_the_run(whole, tmp_path, monkeypatch):
+    start(tmp_path, monkeypatch, "5 exit")
+    killing = """
+from spikemux.nest.server import Server
+def start_and_kill(server, real=Server.start):
+    real(server)
+    Server.start = real
+    os.killpg(server._group, signal.SIGKILL)
+Server.start = start_and_kill
+for turn in"""
+    last = start(tmp_path, monkeypatch, text=LOOP.replace("for turn in", killing))
+    assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
+    assert [each.name for each in (tmp_path / "kept").iterdir()] == ["run-1"]
+
+
 def test_a_finished_script_needs_no_program_and_may_have_moved_lines(whole, tmp_path, monkeypatch):
     shutil.copytree(whole[1], tmp_path / "kept")
     before = contents(tmp_path / "kept")
@@ -191,3 +206,13 @@ def test_a_closed_loop_on_several_machines_goes_on(out, whole, tmp_path, monkeyp
     run = machines.folders[0] / out / "run-1"
     assert_equal_runs(run, whole[1] / "run-1")
     assert json.loads((run / "report.json").read_text())["first_step"] > 1000
+
+
+def test_a_script_may_go_on_with_other_machines(whole, tmp_path, monkeypatch):
+    start(tmp_path, monkeypatch, "2 exit")
+    monkeypatch.setenv("ENDS", "5 exit")
+    with Machines(tmp_path, LOOP, 2, "--out", "../kept") as machines:
+        assert [status for status, _ in machines.ends()] == [0, 0]
+    last = start(tmp_path, monkeypatch)
+    assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
+    assert_equal_runs(tmp_path / "kept/run-1", whole[1] / "run-1")

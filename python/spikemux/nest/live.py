@@ -89,6 +89,8 @@ class LiveRun:
         self._server: Server | None = None
         self._is_in_step = False
         self.is_kept = False  # Its folder.
+        self._number = 0  # Of its folder.
+        self._returns_again = False  # To that folder, since the program has failed before its first answer.
         self._was_lost = False  # The one before, with steps that the next must repeat.
         self._scratch: Scratch | None = None
         self._parting_edit = PartingEdit()
@@ -292,7 +294,9 @@ class LiveRun:
                 else:
                     raise
                 failures.append(machines)
-                self._was_lost = self._settings.step > 0
+                # To start anew would give up all that the script's earlier starts have simulated.
+                self._returns_again = self._returns_again or bool(server and server.is_returning)
+                self._was_lost = self._settings.step > 0 and not self._returns_again
                 if failures.count(machines) > 1 and not (server and server.was_killed):
                     time.sleep(RETRY_PAUSE_S)
 
@@ -333,7 +337,9 @@ class LiveRun:
         model.document = with_nest_ids(with_stimulus_tables(self._first, self._settings), nodes)
         model.document["listed_draws"] = self._listed_draws
         self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
-        number, kept = (1, None) if is_child else (self._options.next_run_number(), self._options.out)
+        if not (is_child or self._returns_again):
+            self._number = self._options.next_run_number()
+        number, kept = (1, None) if is_child else (self._number, self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"
         if self._was_lost:
             say(
@@ -351,6 +357,7 @@ class LiveRun:
             self.is_kept = kept is not None
             self._server = Server(partial(self._command, number), last_spikes, earlier)
             self._at_exit = Finalize(None, self.close, exitpriority=0)
+        self._returns_again = False
         if not earlier:
             self._server.start()
         return self._server
