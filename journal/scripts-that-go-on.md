@@ -37,6 +37,8 @@ A script that dies between two calls, as most closed loops do, leaves a *finishe
 The log is cut only after that recovery, on the other machines first. A crash before then leaves the earlier run whole. A crash in between leaves logs of which one begins the other, and no saved step rests on the difference.
 That the cut is done is noted in the launcher's memory, since a restarted rank must not cut again.
 
+If the program fails before its first answer, the script tries the same folder again, since to start anew would give up all earlier jobs.
+
 A run that `spikemux resume` has taken on is refused. Its two checkpoints may both lie beyond the script's answers, and going back would destroy what the user has computed.
 
 ## Costs
@@ -48,6 +50,6 @@ A run that `spikemux resume` has taken on is refused. Its two checkpoints may bo
 
 - Let the ranks keep `t_spike` and `Ca` in their state, and ask for them like any other variable. That ends the largest part of the file, and some work in each call.
 - Only the first machine has the answers. With local disks, its loss ends the script for good, though `resume` still takes the run on. `LogCopies` could copy them too.
-- A fault that ends a kept run still starts it anew from step 0 in a further folder. It could now go on in place.
+- A fault that ends a kept run still starts it anew from step 0 in a further folder. It could go on in place, by `_returns_again` in `live.py`, and start anew only if that is refused.
 - A pool's workers take their run numbers in any order, so they are refused. They would have to find their folder by its model and requests.
 - A kept run has no slices. A replay would have to be cut at each edit of a synapse type, each set weight and each new build, and `taken_back` would have to drop later links too.

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 import spikemux
@@ -10,7 +11,7 @@ from script_machines import NETWORK, SERVED, Machines, alone
 from test_nest_scripts import run_text
 
 KEPT = ("--out", "kept", "--checkpoint-every", "10")
-# `$2` ends the script before the turn `$1`. `all` takes the program along, as the end of a job may.
+# ENDS has the turn before which the script ends, and how. `all` takes the program along, as the end of a job may.
 LOOP = (
     NETWORK
     + """
@@ -96,6 +97,38 @@ for turn in"""
     last = start(tmp_path, monkeypatch, text=LOOP.replace("for turn in", killing))
     assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
     assert [each.name for each in (tmp_path / "kept").iterdir()] == ["run-1"]
+
+
+def test_the_last_checkpoint_of_an_earlier_start_is_never_loaded(whole, tmp_path, monkeypatch):
+    """Its held spikes have passed their synapses. The second start saves none that would replace it."""
+    start(tmp_path, monkeypatch, "3 exit")
+    start(tmp_path, monkeypatch, "5 all-kill", "--threads", "1", "--checkpoint-every", "1000")
+    last = start(tmp_path, monkeypatch)
+    assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
+
+
+DRAWN = """
+import itertools, os, sys
+import nest
+import numpy as np
+sys.path.insert(0, {folder!r})
+from {module} import Script
+passed = itertools.count()
+def between():
+    if str(next(passed)) == os.environ["ENDS"]:
+        os.kill(os.getpid(), 9)
+print([np.asarray(each).tolist() for each in Script(nest, {seed}, noisy=True).play(between=between)])
+"""
+
+
+@pytest.mark.parametrize("module", ["random_scripts", "rewiring_scripts"])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_every_kind_of_call_goes_on(module, seed, tmp_path, monkeypatch):
+    text = DRAWN.format(folder=str(Path(__file__).parent), module=module, seed=seed)
+    for ends in ("4", "9"):
+        assert start(tmp_path, monkeypatch, ends, text=text).returncode == -signal.SIGKILL
+    last = start(tmp_path, monkeypatch, text=text)
+    assert (last.returncode, last.stdout) == alone(text, tmp_path)
 
 
 def test_a_finished_script_needs_no_program_and_may_have_moved_lines(whole, tmp_path, monkeypatch):

@@ -69,6 +69,11 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 }
 
 std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) const {
+  if (options_.taken_back) {  // A later recovery would prefer them, and no longer know that.
+    std::vector<CheckpointId> ids = list_checkpoints(context_, folders_);
+    std::erase_if(ids, [&](const CheckpointId& id) { return options_.stands(id.step); });
+    remove_for_good(ids, StateKind::checkpoint);
+  }
   start.reserve.later = later_than(start.saved);
   const auto [older, is_in_doubt] = best_before(start.saved);
   if (!is_in_doubt)
@@ -99,22 +104,23 @@ void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mar
     return id.epoch != mark.epoch || id.step <= choice.step() ||
            std::ranges::count(all, id) > std::ranges::count(unsaved, id);
   });
-  const auto remove = [&](const std::vector<CheckpointId>& ids, StateKind kind) {
-    const bool decides = context_.leads() && !ids.empty();
-    Removal removal(context_);
-    if (decides) {
-      throw_if_overtaken(context_);
-      removal.add_earlier([&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
-    }
-    removal.carry_out(Channel::main);
-    if (!decides) return;
-    for (const Path& states : states_and_copies_in(context_.folder, kind)) {
-      if (!is_broken_folder(context_.disk, states) && context_.disk.is_folder(states))
-        context_.disk.sync_folder(states);
-    }
-  };
-  remove(unsaved, StateKind::checkpoint);
-  remove(links, StateKind::slices);
+  remove_for_good(unsaved, StateKind::checkpoint);
+  remove_for_good(links, StateKind::slices);
+}
+
+void CleanUp::remove_for_good(const std::vector<CheckpointId>& ids, StateKind kind) const {
+  const bool decides = context_.leads() && !ids.empty();
+  Removal removal(context_);
+  if (decides) {
+    throw_if_overtaken(context_);
+    removal.add_earlier([&](const CheckpointId& id) { return std::ranges::count(ids, id) > 0; }, kind);
+  }
+  removal.carry_out(Channel::main);
+  if (!decides) return;
+  for (const Path& states : states_and_copies_in(context_.folder, kind)) {
+    if (!is_broken_folder(context_.disk, states) && context_.disk.is_folder(states))
+      context_.disk.sync_folder(states);
+  }
 }
 
 std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {

@@ -19,8 +19,8 @@ class CleanUp {
   /// Before the mark goes back from a checkpoint that has left no file in the run's own folders, since
   /// nothing else would tell of it.
   void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
-  /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
-  /// reserve. Once the record is on two disks, its copy on one goes. Returns the one before.
+  /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it that stand, which it adds
+  /// to its reserve. Once the record is on two disks, its copy on one goes. Returns the one before.
   std::optional<SavedCheckpoint> remove_outdated(StartingPoint& start) const;
 
  private:
@@ -32,6 +32,7 @@ class CleanUp {
   };
 
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  void remove_for_good(const std::vector<CheckpointId>& ids, StateKind kind) const;
   std::vector<OtherCheckpoint> later_than(Step step) const;
   Fallback best_before(Step step) const;
   std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, Interval steps) const;
