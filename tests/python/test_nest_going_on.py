@@ -117,7 +117,8 @@ passed = itertools.count()
 def between():
     if str(next(passed)) == os.environ["ENDS"]:
         os.kill(os.getpid(), 9)
-print([np.asarray(each).tolist() for each in Script(nest, {seed}, noisy=True).play(between=between)])
+np.set_printoptions(threshold=sys.maxsize, precision=17)
+print(Script(nest, {seed}, noisy=True).play(between=between))
 """
 
 
