@@ -12,7 +12,7 @@ so each large one now has a subfolder for each idea. Below, a subfolder includes
 | `src/simulator/engine` | `plan` predicts memory and traffic. `state` saves and loads. `delivery` passes spikes through rows, and `drawn` through synapses that are not stored. `neurons` updates. `input` holds the pending input. `rows` builds and stores the synapses. `layout` chooses how all that is arranged. |
 | `src/simulator/dynamics` | `learning` has the synapses with state. `groups` takes neurons through their steps. `drive` computes the stimuli's input, and `input` the exact sums of the network's. `vectors` has what the vector code shares. The files beside them turn parameters into coefficients. |
 | `src/simulator/model` | `branches` compares a model with its origin's. `document` reads a whole model file, and `sections` its sections. `edges` reads edge files, and `values` single values. The files beside them describe a model that has been read. |
-| `src/checkpoint` | `offline` works on a folder without a run. `recovery` finds the best that the disks hold. `saving` decides when to save, and commits. `record` collects and reads spikes and samples. `epoch` has what the processes of one epoch share. `files` has the stored formats. The files beside them are `run()` and its loop. |
+| `src/checkpoint` | `offline` works on a folder without a run. `recovery` finds the best that the disks hold. `moving` takes state to other processes beside the run. `saving` decides when to save, and commits. `record` collects and reads spikes and samples. `epoch` has what the processes of one epoch share. `files` has the stored formats. The files beside them are `run()` and its loop. |
 | `src/exchange` | `tables` leads from an entry to synapses. `routing` has frames and subscriptions. `group` has reliable messages, epochs, collectives and liveness. |
 
 ## Exceptions

@@ -28,12 +28,15 @@ FAULTS = {
     "rank": "a rank is killed",
     "disk": "the machine is killed, and comes back with an empty disk",
     "eviction": "the machine is killed, and stays away",
+    "return": "the same, but it comes back after --away-s, with an empty disk",
     "slow": "the machine's ranks are stopped for half of the time",
 }
 EVICT_AFTER_S = 5
 LOOK_S = 0.25
 STEPS_PER_MS = 10
 SLOW_S = (120, 150)  # The pace is taken between these times after the machine has become slow.
+REPORTED = "last_step real_time_factor interval_ms shares rebalancings moving record_digest weights_digest"
+NOTICES = {"sending_after_s": "sending learned weights", "moved_after_s": "moving neurons"}
 
 Figures = dict[str, Any]
 
@@ -55,7 +58,7 @@ class Machine:
     def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
         self.args, self.folder, self.log = args, scratch / "run", scratch / "log"
         options = ["--out", self.folder, "--duration", args.duration, *args.run_options]
-        if args.fault == "eviction":
+        if args.fault in ("eviction", "return"):
             options += ["--evict-after", EVICT_AFTER_S]
         self.start("run", args.model, *options)
 
@@ -92,14 +95,18 @@ class Machine:
             send([self.process.pid, *pids], signal.SIGKILL)
             self.process.wait()
             shutil.rmtree(self.folder)
-            if self.args.fault == "disk":
+            if self.args.fault == "return":
+                time.sleep(self.args.away_s)
+            if self.args.fault != "eviction":
                 self.start("resume", self.folder)
 
     def watch_recovery(self) -> Figures:
         """From the last step that this machine has seen done before the fault."""
+        self.look_from((self.args.fault_at - 100) * STEPS_PER_MS)
+        earlier = len(self.log.read_text())  # A move goes on from a step too.
         step, began, sent = 0, time.monotonic(), bytes_sent()
         for status in self.looks():
-            if "going on from step" in self.log.read_text():
+            if "going on from step" in self.log.read_text()[earlier:]:
                 break
             if status["done_step"] > step:
                 step, began, sent = status["done_step"], time.monotonic(), bytes_sent()
@@ -107,6 +114,21 @@ class Machine:
         figures = {"sent_mb": (bytes_sent() - sent) / 1e6, "recovery_s": time.monotonic() - began}
         self.look_from(step + 1)
         return figures | {"lost_s": time.monotonic() - began}
+
+    def watch_return(self) -> Figures:
+        """How long the run stands from when the machine is taken in, until its neurons are there."""
+        step, advanced, stood, saves = 0, time.monotonic(), 0.0, set()
+        for status in self.looks():
+            now, since = time.monotonic(), self.log.read_text().partition("taking in")[2]
+            if status["done_step"] > step:
+                stood += now - advanced if since and now - advanced > 1 else 0
+                step, advanced = status["done_step"], now
+            if since.count("going on from") > since.count(NOTICES["sending_after_s"]):
+                saves.add(status["last_saved_step"])
+            if len(saves) > 2:
+                break
+        self.process.send_signal(signal.SIGUSR1)
+        return {"stood_s": stood}
 
     def watch_pace(self) -> Figures:
         def pace_until(seconds: float, step: int = sys.maxsize) -> float:
@@ -118,10 +140,11 @@ class Machine:
         step = self.args.fault_at * STEPS_PER_MS
         self.look_from(step // 2)
         figures = {"ms_per_s_before": pace_until(float("inf"), step)}
-        slowed = time.monotonic()
+        slowed, earlier = time.monotonic(), len(self.log.read_text())
         while time.monotonic() < slowed + SLOW_S[0]:
-            if "moving neurons" in self.log.read_text():
-                figures.setdefault("moved_after_s", time.monotonic() - slowed)
+            for key, words in NOTICES.items():
+                if words in self.log.read_text()[earlier:]:
+                    figures.setdefault(key, time.monotonic() - slowed)
             time.sleep(LOOK_S)
         figures["ms_per_s_after"] = pace_until(SLOW_S[1] - SLOW_S[0])
         self.process.send_signal(signal.SIGUSR1)
@@ -133,14 +156,15 @@ class Machine:
             self.suffer()
         elif self.args.fault == "slow":
             figures = self.watch_pace() if self.args.host_index == 0 else {}
+        elif self.args.fault == "return":
+            figures = self.watch_return() if self.args.host_index == 0 else {}
         elif self.args.fault != "none":
             figures = self.watch_recovery()
         self.process.wait()
         if self.args.host_index == 0:
             sys.stderr.write(self.log.read_text())
             report = json.loads((self.folder / "report.json").read_text())
-            keys = ("real_time_factor", "shares", "rebalancings", "record_digest", "weights_digest")
-            figures |= {key: report[key] for key in keys if key in report}
+            figures |= {key: report[key] for key in REPORTED.split() if key in report}
         return figures
 
 
@@ -171,9 +195,12 @@ def play_all(args: argparse.Namespace) -> Figures:
             "--scratch",
             top,
         ]
-        commands = []
+        commands, cores = [], sorted(os.sched_getaffinity(0))
         for index, each in enumerate(net):
             words = [*each.prefix, sys.executable, __file__, *common, "--host-index", index, *sys.argv[1:]]
+            if args.cores_each:
+                own = cores[index * args.cores_each :][: args.cores_each]
+                words = ["taskset", "-c", ",".join(map(str, own)), *words]
             commands.append(subprocess.Popen([*map(str, words)], stdout=subprocess.PIPE))
         answers = [command.communicate()[0] for command in commands]
     if not all(answers):
@@ -192,8 +219,10 @@ def main() -> None:
     parser.add_argument("--fault", choices=FAULTS, default="eviction", help=str(FAULTS))
     parser.add_argument("--victim", type=int, default=2, help="its --host-index, which must not be 0")
     parser.add_argument("--fault-at", type=int, default=1700, metavar="MS", help="in model time")
+    parser.add_argument("--away-s", type=float, default=60)
     parser.add_argument("--duration", type=int, default=2000, metavar="MS")
     parser.add_argument("--machines", type=int, default=8)
+    parser.add_argument("--cores-each", type=int, help="gives each of those so many cores of its own")
     parser.add_argument("--link-mb-s", type=float, default=100)
     parser.add_argument("--hosts")
     parser.add_argument("--host-index", type=int)

@@ -30,8 +30,8 @@ class LiveMove {
   bool has_arrived() const;
   /// In Simulation::close(). What has not arrived by then never does.
   void end_sending();
-  /// When run() has stopped at `step`, and before anything is built anew. With equal placements, only a
-  /// process that `rebuilds` needs the memory.
+  /// When run() has stopped at `step`, and before anything is built anew. After a fault it does nothing. With
+  /// equal placements, only a process that `rebuilds` needs the memory.
   void set_aside(Simulation& simulation, Step step, bool rebuilds);
   /// Collective, in the next connect(), before the build. Gives the move back if all processes have one that
   /// leads to `placement`.

@@ -70,7 +70,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 set(heavy "sample_of_many_synapses|nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
 
 # These keep more than a core busy, or measure speeds. All others mostly wait.
-set(computing "balance\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")
+set(computing "balance\\.|live_moves\\.|cut_copies\\.|starved_ranks\\.|automatic_saves|serves_another_run|more_processes_than")
 # These take a minute or more, at least under a sanitizer, so they start first.
 set(long nest_cases slow_sync_in_an_eviction rejoins_with_a_slow_disk takes_no_saved_step_back one_rack_goes_on
          only_with_the_option readers_open_it_whole)

@@ -4,6 +4,7 @@
 
 #include "checkpoint/scratch.hpp"
 #include "engine/harness.hpp"
+#include "engine/moving_engine.hpp"
 #include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/state/weights.hpp"
@@ -369,6 +370,53 @@ TEST_P(ReplayingRules, TakesUpSlicesOnAnyLayout) {
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
   }
   EXPECT_GT(replayed, 4000U);
+}
+
+// Links are stored while each move is under way, so its replay begins before the last one.
+TEST_P(ReplayingRules, ReplaysOnlyWhatALiveMoveHasBrought) {
+  model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
+  const std::vector<std::vector<Rank>> owners = {
+      {0, 1, 2, 0, 1, 2}, {1, 1, 2, 2, 1, 2}, {1, 1, 2, 2, 1, 2}, {1, 0, 0, 2, 1, 2}};
+  for (const DeliveryLimits& limits : {DeliveryLimits{.block_neurons = 1},
+                                       {.block_neurons = 3, .own_row_ns = 0},
+                                       {.block_neurons = 3, .own_row_ns = 1e30}}) {
+    const spikemux::test::Scratch folder;
+    std::atomic<Digest> digest = 0;
+    std::atomic<Step> end = 0;
+    spikemux::test::run_ranks(spikemux::test::make_machines(3), [&](Transport& transport) {
+      const auto scheduler = make_system_scheduler();
+      const auto workers = make_thread_pool(2);
+      Communicator communicator(transport, *scheduler, {});
+      const auto placement = [&](std::size_t nth) {
+        return Placement::of_shards(model.neurons(), 3, limits.block_neurons, owners[nth]);
+      };
+      MovingEngine host(model, communicator, *workers,
+                        {.threads = 2, .delivery = limits, .moved = placement(0)});
+      RunOptions options{folder.path(),
+                         placement(0),
+                         model.interval_steps,
+                         model.last_step,
+                         {.when = CheckpointPolicy::When::periodic,
+                          .period = 200,
+                          .replayable = CheckpointPolicy::Replayable::replayed,
+                          .slices_at_once = 13}};
+      Step step = 0;
+      Step to_replay = 0;
+      for (std::size_t next = 1; next < owners.size(); ++next) {
+        const Step begin = step + 300;
+        host.plan_move(placement(next), begin, 500);
+        const RunResult result = run(host, communicator, *disk, options, host);
+        EXPECT_EQ(result.replayed_steps, to_replay);
+        host.go_on(step = result.last_step, communicator.rank() == 1);
+        to_replay = owners[next] == owners[next - 1] ? 0 : step - begin;
+      }
+      end = options.last_step = step + 100;
+      EXPECT_EQ(run(host, communicator, *disk, options, host).replayed_steps, to_replay);
+      digest += host.engine().weights_digest(options.last_step).value();
+      communicator.leave();
+    });
+    EXPECT_EQ(digest, reference_digest(model, end)) << limits.block_neurons << " " << limits.own_row_ns;
+  }
 }
 
 TEST_F(Replaying, PassesTheRegularCatchUpWithAModulator) {

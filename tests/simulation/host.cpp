@@ -93,11 +93,8 @@ void Host::follow_live_move(Step step, const Ballot& tally) {
     leaving_ = LiveMove::begin(communicator_, *this, step, options_.placement, placement_after(moves_ + 1),
                                has_memory);
     if (!leaving_) ++moves_;
+    witness_.on_replay();
   }
-}
-
-void Host::prepare_to_go_on(Step step) {
-  if (leaving_) leaving_->set_aside(*this, step, must_rebuild());
 }
 
 void Host::build() {
@@ -128,6 +125,7 @@ void Host::wire() {
 Digest Host::connect() {
   witness_.on_connect();
   moves_ = all_reduce(communicator_, Channel::main, {moves_}, Reduction::max)[0];
+  if (leaving_) leaving_->set_aside(*this, step_, must_rebuild());
   if (model_.has_live_moves)
     arriving_ =
         LiveMove::confirm(communicator_, std::move(leaving_), placement_after(moves_), must_rebuild());
@@ -272,6 +270,7 @@ void Host::show_state(Step step) {
 }
 
 void Host::arrive_at(Step step) {
+  step_ = step;
   show_state(step);
   witness_.on_received(step);
 }

@@ -19,7 +19,7 @@ class HostWitness {
   virtual void on_received(Step step) = 0;
   virtual void on_state(Step step, SourceId id, std::uint64_t state) = 0;
   virtual void on_close() = 0;
-  /// Before each turn of a replay.
+  /// Before each turn of a replay, and when a live move has begun to send.
   virtual void on_replay() {}
   /// Asked in every interval. If any process says yes, all take other shares of the neurons.
   virtual bool wants_move() { return false; }
@@ -32,8 +32,6 @@ class Host final : public Simulation, Replayer {
 
   /// Whether the run should stop, for the next connect() to move neurons.
   bool is_moving() const { return moves_ > moves_built_; }
-  /// When run() has stopped for that.
-  void prepare_to_go_on(Step step);
   /// To the witness, as that of `step`.
   void show_state(Step step);
 
@@ -94,6 +92,7 @@ class Host final : public Simulation, Replayer {
   std::vector<std::uint32_t> target_of_slot_;
   std::vector<Spike> fired_;
   Totals totals_;
+  Step step_ = 0;
   std::unique_ptr<LiveMove> leaving_;
   std::unique_ptr<LiveMove> arriving_;
 };

@@ -108,7 +108,6 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
       if (plan_.needs_final_state) host.show_state(outcome.last_step);
       if (!outcome.finished && !has_any(communicator, is_asked_to_stop)) {
         timeline_.trace(Detail::events, "has stopped after step {} to move neurons", outcome.last_step);
-        host.prepare_to_go_on(outcome.last_step);
         reach(Stage::move);
         continue;
       }

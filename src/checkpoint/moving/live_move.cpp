@@ -48,6 +48,7 @@ void LiveMove::Impl::end_sending() {
 void LiveMove::Impl::give_up() {
   end_sending();
   is_whole_ = false;
+  error_ = nullptr;
   stopped_at_.reset();
   base_.reset();
   present_.reset();

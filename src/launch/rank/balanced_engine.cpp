@@ -18,11 +18,18 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-/// In Ballot::any, a veto: some rank's period has not yet passed.
-constexpr std::uint32_t period_goes_on = 1U << 31;
+/// In Ballot::any, a veto: some rank's period has not yet passed, or its weights are still under way.
+constexpr std::uint32_t not_yet = 1U << 31;
 /// Beside the build, a move takes a save and a load.
 constexpr Duration save_and_load_time = 500ms;
-constexpr double save_and_load_s_per_byte = 1e-8;
+/// For what crosses the network.
+constexpr double sending_s_per_byte = 1e-8;
+/// A worker gathers learned weights from their rows, and scatters them again.
+constexpr double carrying_s_per_byte = 5e-9;
+
+Duration in_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
   total.update += part.update;
@@ -59,19 +66,28 @@ Digest BalancedEngine::connect() {
     widened_ = sim::with_widest_sums(job_.model);
   }
   shards_.recall();
-  sim::EngineOptions wanted = options_;
-  if (balances_) {
-    agree_on_shares();
-    wanted.shares = agreed_.shares == equal_shares(communicator_.size()) ? Shares() : agreed_.shares;
-    wanted.hubs = agreed_.hubs;
-  }
-  wanted.moved.reset();
+  if (balances_) agree_on_shares();
+  sim::EngineOptions wanted = options_for(agreed_);
   wanted.moved = shards_.deal(model(), wanted);
-  if (!engine_ || wanted.hubs != options_.hubs ||
-      wanted.placement(model(), communicator_.size()).digest() != engine_->own_placement().digest())
-    build(std::move(wanted));
+  const Placement dealt = wanted.placement(model(), communicator_.size());
+  const bool rebuilds =
+      !engine_ || wanted.hubs != options_.hubs || dealt.digest() != engine_->own_placement().digest();
+  next_.reset();
+  is_moving_ = false;
+  set_weights_aside(false);
+  if (balances_) arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), dealt, rebuilds);
+  if (rebuilds) build(std::move(wanted));
   if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
   return as_begun(job_.manifest, engine_->connect());
+}
+
+sim::EngineOptions BalancedEngine::options_for(const NumberedShares& shares) const {
+  sim::EngineOptions options = options_;
+  options.moved.reset();
+  if (!balances_) return options;
+  options.shares = shares.shares == equal_shares(communicator_.size()) ? Shares() : shares.shares;
+  options.hubs = shares.hubs;
+  return options;
 }
 
 void BalancedEngine::go_back_for_wider_sums() {
@@ -180,6 +196,7 @@ void BalancedEngine::drop_engine() {
 
 void BalancedEngine::forget_engine() {
   if (!engine_) return;
+  set_weights_aside(true);
   add_times_and_counts(earlier_, engine_->stats());
   engine_.reset();
 }
@@ -191,8 +208,12 @@ void BalancedEngine::build(sim::EngineOptions options) {
   steps_ = 0;
   const Monitor::Building building(monitor_);
   engine_.emplace(model(), communicator_, workers_, options_);
-  const std::chrono::duration<double> copying(static_cast<double>(state_bytes()) * save_and_load_s_per_byte);
-  move_time_ = Clock::now() - began + save_and_load_time + std::chrono::duration_cast<Duration>(copying);
+  const bool is_live = replayer() != nullptr && can_move_alive(own_share_in(engine_->own_placement()));
+  const auto carried = static_cast<double>(is_live ? replayer()->replayable_bytes() : 0);
+  sending_time_ = in_seconds(carried * sending_s_per_byte);
+  move_time_ = Clock::now() - began + save_and_load_time +
+               in_seconds((static_cast<double>(state_bytes()) - carried) * sending_s_per_byte +
+                          carried * carrying_s_per_byte / workers_.size());
 }
 
 void BalancedEngine::rebuild(const std::function<void()>& edit) {
@@ -207,8 +228,12 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   shards_.store();
   steps_ += interval.last - interval.first + 1;
-  const Ballot tally =
-      judge_ ? advance_and_judge(interval, ballot, record) : engine_->advance(interval, ballot, record);
+  step_ = interval.last;
+  if (move_times_.stands()) move_times_.on_going_on(Clock::now(), arriving_ != nullptr);
+  arriving_.reset();
+  const Ballot tally = leaving_ ? advance_beside_move(interval, ballot, record)
+                       : judge_ ? advance_and_judge(interval, ballot, record)
+                                : engine_->advance(interval, ballot, record);
   if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
   return tally;
 }
@@ -218,21 +243,79 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
   if (!period_) period_ = {now, interval.first - 1, computed()};
   if (!is_period_over(now - period_->time, (interval.last - period_->step) / model().interval_steps,
                       move_time_))
-    ballot.any |= period_goes_on;
+    ballot.any |= not_yet;
   const Ballot tally = engine_->advance(interval, ballot, record);
-  if ((tally.any & period_goes_on) == 0) compare_times(interval.last);
+  if ((tally.any & not_yet) == 0) compare_times(interval.last);
   return tally;
 }
 
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
   const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
-                              job_.largest_share, to_seconds(Clock::now() - start.time)};
+                              job_.largest_share, to_seconds(Clock::now() - start.time),
+                              to_seconds(sending_time_)};
   const double periods_left = static_cast<double>(model().last_step - step) / (step - start.step);
-  if (auto move = judge_->note(gather(communicator_, own), periods_left)) {
-    agreed_ = {agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience};
-    monitor_.set_moving(true);
-  }
+  if (auto move = judge_->note(gather(communicator_, own), periods_left))
+    begin_move({agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience}, step);
+}
+
+// A script's run, like any that copies its weights in every save, has no replay to spare.
+bool BalancedEngine::can_move_alive(double share) const {
+  const Settings& settings = job_.settings;
+  return balances_ && !job_.manifest.has_changes() && sim::can_replay(model()) &&
+         settings.checkpoint_when != CheckpointPolicy::When::never &&
+         settings.weights != CheckpointPolicy::Replayable::copied && share <= job_.largest_live_share;
+}
+
+double BalancedEngine::own_share_in(const Placement& placement) const {
+  return 1.0 * placement.count_on(communicator_.rank()) * placement.processes() /
+         static_cast<double>(placement.sources());
+}
+
+void BalancedEngine::begin_move(NumberedShares next, Step step) {
+  last_interval_ = Clock::now();
+  next_ = std::move(next);
+  if (replayer() == nullptr) return ask_for_stop();
+  const Placement& from = engine_->own_placement();
+  const Placement to = shards_.preview(model(), options_for(*next_));
+  leaving_ = LiveMove::begin(communicator_, *engine_, step, from, to,
+                             can_move_alive(std::max(own_share_in(from), own_share_in(to))));
+  if (!leaving_) return ask_for_stop();
+  if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+    monitor_.on_notice("sending learned weights ahead, to balance the load");
+}
+
+Ballot BalancedEngine::advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  if (!leaving_->has_arrived()) ballot.any |= not_yet;
+  const Ballot tally = engine_->advance(interval, ballot, record);
+  leaving_->add(replayer()->fired());
+  const TimePoint now = Clock::now();
+  move_times_.on_sending(now - std::exchange(last_interval_, now));
+  if (next_ && (tally.any & not_yet) == 0) ask_for_stop();
+  return tally;
+}
+
+void BalancedEngine::ask_for_stop() {
+  agreed_ = std::exchange(next_, {}).value();
+  judge_.reset();
+  is_moving_ = true;
+  monitor_.set_moving(true);
+}
+
+void BalancedEngine::close() {
+  const bool is_moving = std::exchange(is_moving_, false);
+  if (is_moving) move_times_.on_stop(Clock::now());
+  if (leaving_) leaving_->end_sending();
+  engine_->close();
+  if (is_moving || !judge_ || replayer() == nullptr) return;
+  // If the run goes on after this stop, some rank has changed its workers. No other need replay for that.
+  const Placement& own = engine_->own_placement();
+  leaving_ = LiveMove::begin(communicator_, *engine_, step_, own, own, can_move_alive(0));
+}
+
+void BalancedEngine::set_weights_aside(bool rebuilds) {
+  if (leaving_ && engine_ && (!rebuilds || can_move_alive(own_share_in(engine_->own_placement()))))
+    leaving_->set_aside(*engine_, step_, rebuilds);
 }
 
 Duration BalancedEngine::computed() const {

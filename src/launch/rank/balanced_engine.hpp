@@ -2,14 +2,17 @@
 //
 // With --shares auto on several machines, the first shares come from a calibration. The ranks then compare
 // their computing times now and then. To move, they ask for a stop, which saves, and the next run() builds
-// the engine anew and loads that checkpoint. Only the shards that change their owner are sent. A
-// restarted rank takes over the shares of the others.
+// the engine anew and loads that checkpoint. Only the shards that change their owner are sent. Where the
+// memory allows, their learned weights go ahead in a LiveMove. A restarted rank takes over the shares of the
+// others.
 #pragma once
 
 #include "launch/rank/job.hpp"
 #include "launch/rank/kept_shards.hpp"
 #include "launch/rank/monitor.hpp"
+#include "launch/rank/move_times.hpp"
 #include "launch/rank/shares.hpp"
+#include "spikemux/live_move.hpp"
 
 namespace spikemux::launch {
 
@@ -25,10 +28,11 @@ class BalancedEngine final : public PortionedSimulation {
   void save(ItemWriter& items) override { engine_->save(items); }
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   bool take_portion(std::vector<Sample>& into) override { return engine_->take_portion(into); }
-  void close() override { engine_->close(); }
+  void close() override;
   Totals totals() const override { return engine_->totals(); }
   std::uint64_t state_bytes() const override { return engine_->state_bytes(); }
   Replayer* replayer() override { return engine_->replayer(); }
+  LiveMove* live_move() override { return leaving_ ? leaving_.get() : arriving_.get(); }
   std::optional<Digest> weights_digest(Step step) const { return engine_->weights_digest(step); }
 
   const VitalsWatch& vitals_watch() const { return monitor_.vitals_watch(); }
@@ -46,8 +50,9 @@ class BalancedEngine final : public PortionedSimulation {
   Duration compute_per_step() const;
   /// The time that the first engine's build took, with the calibration.
   Duration build_time() const { return first_build_time_; }
-  /// An estimate of what it takes to save, build and load.
+  /// An estimate of how long a move makes this rank stand: to save, build and load.
   Duration move_time() const { return move_time_; }
+  const MoveTimes& move_times() const { return move_times_; }
   std::uint64_t moves() const { return agreed_.number > 0 ? agreed_.number - 1 : 0; }
 
  private:
@@ -72,10 +77,19 @@ class BalancedEngine final : public PortionedSimulation {
   bool all_fit(const Shares& shares);
   NumberedShares calibrate();
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
+  sim::EngineOptions options_for(const NumberedShares& shares) const;
   void drop_engine();
   void build(sim::EngineOptions options);
   Ballot advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void compare_times(Step step);
+  /// Whether this rank has the memory to move the weights of such a share alive.
+  bool can_move_alive(double share) const;
+  double own_share_in(const Placement& placement) const;
+  void begin_move(NumberedShares next, Step step);
+  Ballot advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record);
+  void ask_for_stop();
+  /// After a stop, while the engine still has its state.
+  void set_weights_aside(bool rebuilds);
   Duration computed() const;
 
   const Job& job_;
@@ -92,11 +106,19 @@ class BalancedEngine final : public PortionedSimulation {
   std::uint64_t steps_ = 0;  // of the present engine
   Duration first_build_time_{};
   Duration move_time_{};
+  Duration sending_time_{};  // for all of this rank's weights, before a live move's stop
 
   KeptShards shards_;
   NumberedShares agreed_;
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;
+  std::optional<NumberedShares> next_;  // until their weights have arrived
+  std::unique_ptr<LiveMove> leaving_;   // that this epoch has begun
+  std::unique_ptr<LiveMove> arriving_;  // that has led to this epoch, until its first interval
+  TimePoint last_interval_;             // its end, beside a move
+  bool is_moving_ = false;              // the stop has been asked for
+  Step step_ = 0;                       // the last that was advanced
+  MoveTimes move_times_;
 };
 
 }  // namespace spikemux::launch

@@ -48,6 +48,13 @@ std::vector<Rank> heirs_of(std::span<const Digest> former, std::span<const Diges
   return heirs;
 }
 
+/// The first placement needs no look-ups in a table, and keeps the digest that older files have.
+std::optional<Placement> moved_by(const sim::ShardTable& table, const sim::Model& model, Rank processes,
+                                  const sim::EngineOptions& engine) {
+  if (table == sim::first_shards(model, processes, engine)) return {};
+  return sim::placement_of(table, model, processes);
+}
+
 }  // namespace
 
 Bytes DealtShards::to_bytes() const {
@@ -130,12 +137,15 @@ void KeptShards::recall() {
 
 std::optional<Placement> KeptShards::deal(const sim::Model& model, const sim::EngineOptions& engine) {
   if (holders_.empty()) return {};
-  const Rank processes = communicator_.size();
   dealt_ = dealt_.dealt_to(holders_, model, engine);
   is_stored_ = !speaks();
-  // The first placement needs no look-ups in a table, and keeps the digest that older files have.
-  if (dealt_.table == sim::first_shards(model, processes, engine)) return {};
-  return sim::placement_of(dealt_.table, model, processes);
+  return moved_by(dealt_.table, model, communicator_.size(), engine);
+}
+
+Placement KeptShards::preview(const sim::Model& model, const sim::EngineOptions& engine) const {
+  sim::EngineOptions next = engine;
+  next.moved = moved_by(dealt_.dealt_to(holders_, model, engine).table, model, communicator_.size(), engine);
+  return next.placement(model, communicator_.size());
 }
 
 void KeptShards::store() try {

@@ -37,6 +37,8 @@ class KeptShards {
   std::optional<Shares> former_shares() const { return dealt_.shares_of(holders_); }
   /// For EngineOptions::moved, which must be empty in `engine`. Alike on all processes.
   std::optional<Placement> deal(const sim::Model& model, const sim::EngineOptions& engine);
+  /// The placement that deal() would lead to, if the next epoch has the same ranks.
+  Placement preview(const sim::Model& model, const sim::EngineOptions& engine) const;
   /// Once the run has loaded its checkpoint on this table. It does nothing a second time.
   void store();
 

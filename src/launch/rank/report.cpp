@@ -30,6 +30,15 @@ void add_shares(Report& report, std::span<const std::uint64_t> times, const Bala
   report["block_size"] = placement.block_size();
 }
 
+/// The ranks keep in step, so one speaks for all.
+void add_moves(Report& report, const MoveTimes& times) {
+  const auto in_ms = [&](double quantile) { return 1000 * to_seconds(times.intervals().quantile(quantile)); };
+  report["moving"] = {{"live", times.live_moves()},
+                      {"standing_s", to_seconds(times.standing())},
+                      {"sending_s", to_seconds(times.sending())},
+                      {"interval_ms", {{"p50", in_ms(0.5)}, {"p99", in_ms(0.99)}, {"max", in_ms(1)}}}};
+}
+
 /// A restarted process has seen only part of the command, so its span counts as little as its times.
 RunResult slowest(RunResult result, const Figures& most) {
   result.first_step = result.last_step - static_cast<Step>(most.at("steps"));
@@ -113,6 +122,7 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   const PooledFigures pooled = pool_figures(communicator, figures_of(own), engine.compute_per_step());
   Report report = report_from(pooled, communicator.machines(), model, options, own.result);
   add_shares(report, pooled.compute_by_rank, engine);
+  if (engine.move_times().standing() > Duration()) add_moves(report, engine.move_times());
   if (!own.result.finished) engine.vitals_watch().add_runaway(report);
   return report;
 }

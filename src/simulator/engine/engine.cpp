@@ -132,6 +132,7 @@ class Engine::Impl final : public Replayer {
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void keep_since(Step step) override { normalizing_.keep_since(step, input_.now()); }
+  void keep_also_since(Step step) override { normalizing_.keep_also_since(step); }
   void save_brief(ItemWriter& items) override {
     deliver_all();
     BriefInput brief = brief_input(neurons_.in_flight().list(input_.now()));
