@@ -26,6 +26,37 @@ Each node has a level. What depends only on parameters becomes a coefficient of 
 
 One call stands for all of a target's spikes past the horizon, so a rule is refused unless a second call would change nothing.
 
+## Modulators and short-term plasticity
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Which port is the modulator's? | The one whose block only adds to a variable that moves the weight. A script's `vt_ports` must agree. | An option in the model file. The text already says it. |
+| The integral in `update` | The block is run with an unknown `timestep()`. With numbers for the parameters, the result must be the two exponential terms of c·(a·n − b). | Evaluating it at each event, as NESTML does. `Modulation` visits no synapse for a modulator's spike, and needs the form for that. Comparing at sample points would be a guess. |
+| A factor such as a learning rate | `DeclaredModulator::gain` | Folding it into the level, which is stored. A schedule could then not change it. |
+| A weight without bounds | It stops the run when a spike finds it across 0. | Delivering it with the other sign, as NESTML does. The sums could, but normalization, branches and histograms go by one sign for each type. |
+| Short-term plasticity | A program on the source's trace, which returns the release. A variable that is set to `t` is the trace's last step. | Recognizing Tsodyks' equations. The library's rule and the working-memory study's differ from both built-in ones. |
+| A target's trace that is read after its change | Without the spike, as in NESTML's code and in Pfister and Gerstner's paper | Refusing it, as 0.9.0 did, or following the text, which no user of NESTML has ever got. |
+
+## NEST's neurons by name
+
+CMake puts `models/nestml` into the program, and the document gets the text as if it had named a file. So a later release may edit a text without touching a stored run.
+
+- **Lists** are numbered parameters, of which there are four. Vectors and loops in the interpreter would have been more code, and NEST's lists have no fixed length either.
+- **`aeif_psc`** is reset within the step, which NESTML cannot say. All rates are multiplied by a `pace` that is 0 past the peak. A second `integrate_odes()` makes up for the stopped time.
+- **`gif_psc_exp`** lets a spike act in the step at whose end it arrives. So its potential moves in `onCondition(true)`.
+- **Left out:** `aeif_psc_delta`, whose input NEST adds after its solver's first substep, and recording `I` of `glif_cond`, for which NEST gives the next step's current.
+
+`tests/data/nestml/library.py` has 15 cases, all with NEST's spikes. Forty neurons with given trains for 1 s had all 871, 931 and 6,994 spikes of NEST for `aeif_psc_alpha`, `aeif_psc_exp` and `iaf_cond_beta`, and all but one of 2,687 for `hh_psc_alpha`.
+
+Nanoseconds for a neuron's step, in single runs of 4,000 neurons with Poisson input on one thread, at a load of 70:
+
+| | `hh_psc_alpha` | `aeif_psc_alpha` | `aeif_psc_exp` | `iaf_cond_beta` | `glif_cond` | `gif_cond_exp` | `gif_psc_exp` | `mat2_psc_exp` | `amat2_psc_exp` |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| spikemux | 1,107 | 659 | 410 | 275 | 523 | 56 | 18 | 6 | 23 |
+| NEST | 2,959 | 5,861 | 2,677 | 725 | 1,259 | 520 | 189 | 90 | 105 |
+
+The built-in `aeif_cond_alpha` took 48. NEST solves `hh_psc_alpha`, `iaf_cond_beta` and `glif_cond` to 1e-3, and we to 1e-6.
+
 ## Against NESTML 9.1.0 with NEST 3.11
 
 One script ran on both. Four neurons of each model got currents and spikes on every port for 200 ms, and all shared recordables were compared in every step. Each rule had 30 synapses for 2 s, with a silent source.
@@ -38,10 +69,18 @@ One script ran on both. Four neurons of each model got currents and spikes on ev
 | `hh_moto_5ht` | Refused. NESTML takes its `0.01 s**-1` to be per ms. |
 | `hill_tononi` | **It runs, and differs.** NESTML's code for `a / 1 nS * Ih_m * (...)` lacks `Ih_m`, and so do its other gates. We follow the text. |
 | `inhomogeneous_poisson` | Refused for its vectors |
-| 6 of 10 synapses: static, pair, triplet and three nearest-neighbour rules | The same spikes, and weights within 1e-12 |
-| `neuromodulated_stdp`, `stdsp`, `tsodyks`, `noisy` | Refused |
+| 8 of 10 synapses: static, pair, triplet, three nearest-neighbour rules, `neuromodulated_stdp` and `tsodyks` | The same spikes, and weights within 4e-11. The state of `tsodyks` is within 3e-8. |
+| The tutorials' pair, dopamine and two triplet rules | The same |
+| `stdsp`, `noisy`, and the tutorials' windowed, symmetric and third-factor rules | Refused |
 
-Models inside the tutorials' notebooks were not compared. The neurons of `mbc_replication` and `SpikingTemporalMemory` are accepted, but no study was run: each also needs a synapse that is refused.
+**NESTML's modulated rules are right only if the minimal delay is one step.** Its code advances a synapse up to the source's spike twice. With a minimal delay of 1 ms, its weights moved by up to 0.1 of 1.0 when an unrelated connection of 0.1 ms was added.
+Ours do not depend on that, and equal NESTML's with that connection. Its code also takes several spikes of the modulator in one step for one; that was read, and not run.
+
+The neurons inside the tutorials' notebooks are accepted, but were not compared.
+
+## Published studies
+
+STUDIES
 
 Smaller differences:
 
@@ -60,12 +99,21 @@ User CPU seconds of a run on one worker, less those of a run of 3 ms; three turn
 | `cortex_62k` for 1 s, with `tests/data/nestml/alpha.nestml` | 14.0, 12.9, 13.2 | 16.0, 16.5, 16.8 | 1.25 |
 | An eighth of `cortex_62k_stdp` for 0.8 s, with `stdp_synapse` at a rate of 1e-9, and `pair.nestml` | 4.4, 4.3, 4.1 | 5.6, 5.3, 5.6 | 1.3 |
 
-So a neuron's step costs about 5 ns more than compiled code. `spikemux models` took 0.03 s for `hill_tononi`. NEST's speed with NESTML's code was not measured.
+So a neuron's step costs about 5 ns more than compiled code. `spikemux models` took 0.03 s for `hill_tononi`.
+
+Real-time factors of `bench/rules/own_models.py`: a fifth of the neurons with all their synapses, for 200 ms on one thread. These are medians and ranges of three turns, in wall time at a load of 60.
+
+| | Built in | In NESTML | NEST with NESTML's code | NEST over NESTML here |
+| --- | ---: | ---: | ---: | ---: |
+| `cortex_62k` | 1.87 (1.82–1.89) | 2.44 (2.43–2.60) | 134 (123–200) | 55 |
+| `cortex_62k_stdp`, with the neuron and the rule | 8.46 (8.06–15.6) | 12.1 (11.9–13.5) | 513 (446–699) | 42 |
+
+NEST drew another network, which fired at 4.9 and 5.8 Hz where ours did at 6.4 and 7.8. One thread of NEST holds at most 2²⁷ synapses of a type, so the whole network was not run. NESTML compiled for 37 s.
 
 ## What comes next
 
-- **Short-term plasticity** (`tsodyks`, and the working-memory study) needs a defined `TraceRule`. `SourceTrace` has two doubles, a float and the last step. `work_out_handlers` refuses `t` and an emitted product; `t` less a variable that is set to `t` is the gap.
-- **A modulator.** `DeclaredModulator` wants w' = own · (level − baseline), with two decays and a range. The library's rule writes the integral out in `update`, so it must be recognized by `as_exponential_sum` in `timestep()`. It has no bounds.
+- **Speed of the solver.** It also integrates the linear synaptic variables, whose jumps force substeps. Giving it their exact values would bring `iaf_cond_beta` nearer to the built-in models. A neuron's results are still copied back after each step.
+- **Long `[[synapse_values]]`** should go into a side file, as edges do. The working-memory study's `model.toml` has 713 MB, and parsing it takes most of the run.
+- **A release is worked out for one spike at a time.** `TraceBatch` could use columns, if it broke them where a trace comes twice.
+- **Continuous third factors,** as in `stdsp` and `edsnn`, need a variable of the target at each of its spikes, beside the slow trace. `stdsp` also reads `t`, and passes on a weight that is not what it learns.
 - **Vectors and loops** of a constant size could be written out in `Interpreter`.
-- **NEST's other neurons by name.** `models/nestml` has three as files, which match NEST's. To give them names, embed the texts and look them up in `read_neuron_model`. `aeif_psc` resets within a step, which NESTML cannot say; `gif_psc` and `glif_cond` have lists.
-- **Speed.** A neuron's results are copied back after each step, and a solver runs once for each branch that has a busy lane. Nothing was tuned.

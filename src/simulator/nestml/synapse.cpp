@@ -302,11 +302,11 @@ class Rule final : public RuleDefinition {
         if (level_) refuse(each.place, "a modulator's spikes may change only '{}'", level_->name);
         level_ = each;
         fix_parameters_of({each.decay});
-      } else if (moves_weight) {
-        keep(each);
-      } else if (const auto trace = as_trace(all_.graph, each, each.at_source, each.at_target)) {
+      } else if (const auto trace = as_trace(all_.graph, each, each.at_source, each.at_target);
+                 trace && !moves_weight) {
         of_source_.push_back(*trace);
-      } else if (const auto other = as_trace(all_.graph, each, each.at_target, each.at_source)) {
+      } else if (const auto other = as_trace(all_.graph, each, each.at_target, each.at_source);
+                 other && !moves_weight) {
         of_target_.push_back(*other);
       } else {
         keep(each);
