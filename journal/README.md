@@ -92,7 +92,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [learning-on-blocks](learning-on-blocks.md) | A batch numbers its synapses across rows, so that short rows fill whole vectors. | |
 | [learning-rows-in-vectors](learning-rows-in-vectors.md) | With AVX-512, the records of long rows are read and written 16 at a time. | |
 | [learning-rules](learning-rules.md) | A rule declares its state and two handlers, and the engine, the replay and the reference call those. | |
-| [nestml](nestml.md) | Users' equations are data, which a small machine evaluates on columns of neurons or synapses. | |
+| [nestml](nestml.md) | Users' equations are data, which a small machine evaluates on columns of neurons or synapses. Ten of NEST's neurons are such texts. | |
 | [normalization](normalization.md) | Rounds use exact sums, and links store their factors for the replay. Schedules cut the replay into phases. | |
 | [individual-synapses](individual-synapses.md) | A value for a whole type edits that type, and any other lies in an array by slot. Parrots' port 1 and `frozen` are silent. | |
 | [dopamine](dopamine.md) | All synapses share a table of the modulator's integral, so each is visited only at its own events. | |

@@ -80,7 +80,20 @@ The neurons inside the tutorials' notebooks are accepted, but were not compared.
 
 ## Published studies
 
-STUDIES
+Three ran with their scripts and NESTML files unchanged, to their last plot. The first two share a neuron, and their installer script needs the user's own paths, so a script with the same `generate_nest_target` call made the module.
+NESTML 9.1.0 no longer reads the forms of these files. For NEST, the neuron's two ports were joined by hand, and the synapse lost its delay.
+Wall seconds are single runs at a load of 60 to 90. NEST had the script's own 6 to 10 threads.
+
+| Study | Script | Spikes here, and in NEST | Seconds here, and in NEST | Threads here |
+| --- | --- | --- | --- | ---: |
+| bstrohmer/visual_cortex at c9a6485, a preprint | `plot_vc_output.py` | 162,994; 158,244 | 118; 87 | 1 |
+| Allodi-Lab/cpg_modeling_als at a908893 | `create_cpg.py 2835993 P0_D1` | 1,631,663; 1,640,229. Its rhythm has 2.48 and 2.40 Hz. | 542; 526 | 4 |
+| gmtiddia/working_memory_spiking_network at 5fbbeee | `run_model.py` | 21,902; 21,766 | 307; 239 | 4 |
+
+**None is faster than in NEST.** The first makes 20,000 calls of `Simulate` for 100 neurons. The second spends its time in the solver, probably on the upswings of its neurons, which fire at 48 Hz; the text fixes those.
+The third has a u and an x for each synapse: see below.
+
+What stops the others: `mbc_replication` needs Clopath's rule and a neuron in C++. `SpikingTemporalMemory`'s rule reads `t` and passes on another value than it learns. `edsnn` has a continuous third factor. `neuroseq` goes through PyNN, and was not tried.
 
 Smaller differences:
 
