@@ -11,7 +11,7 @@ from script_machines import NETWORK, SERVED, Machines, alone
 from test_nest_scripts import run_text
 
 KEPT = ("--out", "kept", "--checkpoint-every", "10")
-# ENDS has the turn before which the script ends, and how. `all` takes the program along, as the end of a job may.
+# ENDS has the turn before which the script ends, and how. `all` takes the program along.
 LOOP = (
     NETWORK
     + """
