@@ -191,8 +191,9 @@ class Churn(Faults):
     def _oversleep(self, machine: Machine) -> None:
         """The machine sleeps, or has hanging ranks, and wakes once the others have gone on."""
         site = self._site
-        sleepers = self._random.choice([machine.processes(), machine.ranks()])
+        sleepers = self._random.choice([machine.processes(), machine.ranks()]) or machine.processes()
         exits = machine.times_said('"Exit"')
+        machine.hold()
         with self._logged("eviction", machines=[machine.index]):
             send(sleepers, signal.SIGSTOP)
             site.absent.append(machine)

@@ -46,10 +46,15 @@ class Machine:
     recorder: "subprocess.Popen[bytes] | None" = None
 
     def boot(self, recorder_options: list[str], options: list[str]) -> None:
+        self.history.with_suffix(".hold").unlink(missing_ok=True)
         own = ["--program", self.program, "--folder", self.folder, "--history", self.history]
         command = [sys.executable, HERE / "recorder.py", *own, "--machine", self.index, *recorder_options]
         command += ["--", *options, *self.host_options]
         self.recorder = subprocess.Popen(list(map(str, command)), start_new_session=True, group=self.group)
+
+    def hold(self) -> None:
+        """Its command is not repeated before the next boot."""
+        self.history.with_suffix(".hold").touch()
 
     def is_up(self) -> bool:
         return self.recorder is not None and self.recorder.poll() is None

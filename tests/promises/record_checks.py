@@ -71,11 +71,13 @@ def readers_answer(evidence: Evidence) -> Violations:
 
 
 def saved_never_goes_back(evidence: Evidence) -> Violations:
-    """A machine's `last_saved_step` falls only when its own disk was swapped or damaged."""
+    """A machine's `last_saved_step` falls only between a fault of its own disk and its next steps."""
     for machine in evidence.history.machines():
+        intact_at = -math.inf
         for earlier, later in itertools.pairwise(evidence.history.of(Sample, machine)):
+            intact_at = earlier.begin if earlier.state == "running" else intact_at
             fell = later.last_saved_step < earlier.last_saved_step and earlier.end <= later.begin
-            if fell and not evidence.disk_was_hit(machine, earlier.begin, later.end):
+            if fell and not evidence.disk_was_hit(machine, intact_at, later.end):
                 yield later, f"last_saved_step fell from {earlier.last_saved_step} to {later.last_saved_step}"
 
 

@@ -1,6 +1,7 @@
 """Acts as the user of one machine: starts the run, resumes it after failures, and logs all that it sees.
 
 It ends when the run has finished or was stopped on request. It talks to no other machine.
+It resumes nothing while a file lies beside its history that has the suffix `.hold`.
 """
 
 import argparse
@@ -54,6 +55,8 @@ class Recorder:
                     break
                 command = resume
                 time.sleep(RESTART_DELAY_S)
+                while self._settings.history.with_suffix(".hold").exists():
+                    time.sleep(RESTART_DELAY_S)
         finally:
             self._over.set()
         for watcher in watchers:

@@ -96,7 +96,7 @@ def drawn_churn(seed: int) -> Scenario:
     choose = random.Random(f"churn {seed}").choice
     machines = choose([3, 4, 4, 5, 5, 6, 6, 8, 9])
     spares = min(choose([0, 0, 1, 2]), machines - 3)
-    model = choose(["areas.toml", "areas.toml", "sheet.toml", "bursting.toml", "delays.toml"])
+    model = choose(["areas.toml", "rules.toml", "sheet.toml", "bursting.toml", "delays.toml"])
     saving = choose(["3checkpoints", "8checkpoints", "16checkpoints", "100", "checkpoint"])
     first = Layout(machines + choose([0, 0, 1, 3]), choose([1, 2]), evict_after=6, spares=spares)
     first = replace(first, routing=choose(["auto", "routed"]), sharing=choose(["auto", "by-block"]))

@@ -224,6 +224,12 @@ class CheckerTest(unittest.TestCase):
             doctored = change(Exit, 13, status=status)([*events, Fault(-1, 3, end, "upheaval")])
             self.assertEqual("exit_statuses" in judge(doctored), rejected, (end, status))
 
+    def test_a_damaged_disk_excuses_a_fall_only_until_its_machine_runs_again(self) -> None:
+        for time, rejected in ((24, False), (25.5, True)):
+            events = [*honest(), Fault(-1, 14, 15, "damaged_disk", [0]), sample(0, 23, "waiting", 45)]
+            found = judge([*events, sample(0, time, "waiting", 0)])
+            self.assertEqual("saved_never_goes_back" in found, rejected, time)
+
     def test_only_brief_checkpoints_keep_an_anchor(self) -> None:
         for every, rejected in (("checkpoint", True), ("5", False)):
             start = Start(0, 22, 22, ["spikemux", "resume", *OPTIONS, "--weights-every", every])
