@@ -71,7 +71,7 @@ Manifest usable_manifest(const Path& folder, Step reached) {
   if (!stored || !stored->has_changes() || stored->reference) refuse("");
   if (reached > 0 && !is_there(folder / answers_name)) refuse(", which lacks the answers to its script");
   if (stored->script_end) refuse(", which `spikemux resume` has taken on without its script");
-  const Manifest judged = conversion::judged(folder, stored.value());
+  Manifest judged = conversion::judged(folder, stored.value());
   refuse_earlier_results(folder, judged);
   return judged;
 }
