@@ -82,16 +82,16 @@ The neurons inside the tutorials' notebooks are accepted, but were not compared.
 
 Three ran with their scripts and NESTML files unchanged, to their last plot. The first two share a neuron, and their installer script needs the user's own paths, so a script with the same `generate_nest_target` call made the module.
 NESTML 9.1.0 no longer reads the forms of these files. For NEST, the neuron's two ports were joined by hand, and the synapse lost its delay.
-Wall seconds are single runs at a load of 60 to 90. NEST had the script's own 6 to 10 threads.
+Wall seconds are single runs at a load of 60 to 140. NEST had the script's own 6 to 10 threads.
 
 | Study | Script | Spikes here, and in NEST | Seconds here, and in NEST | Threads here |
 | --- | --- | --- | --- | ---: |
 | bstrohmer/visual_cortex at c9a6485, a preprint | `plot_vc_output.py` | 162,994; 158,244 | 118; 87 | 1 |
 | Allodi-Lab/cpg_modeling_als at a908893 | `create_cpg.py 2835993 P0_D1` | 1,631,663; 1,640,229. Its rhythm has 2.48 and 2.40 Hz. | 542; 526 | 4 |
-| gmtiddia/working_memory_spiking_network at 5fbbeee | `run_model.py` | 21,902; 21,766 | 307; 239 | 4 |
+| gmtiddia/working_memory_spiking_network at 5fbbeee | `run_model.py` | 21,902; 21,766 | 126; 239 | 4 |
 
-**None is faster than in NEST.** The first makes 20,000 calls of `Simulate` for 100 neurons. The second spends its time in the solver, probably on the upswings of its neurons, which fire at 48 Hz; the text fixes those.
-The third has a u and an x for each synapse: see below.
+**The first two are no faster than in NEST.** The first makes 20,000 calls of `Simulate` for 100 neurons. The second spends its time in the solver, probably on the upswings of its neurons, which fire at 48 Hz; the text fixes those.
+The third has a u and an x for each of 12.8M synapses. It simulates for 11 s, where NEST took about 20; the rest is the script's own drawing, and building. It took 307 s while toml++ parsed those values.
 
 What stops the others: `mbc_replication` needs Clopath's rule and a neuron in C++. `SpikingTemporalMemory`'s rule reads `t` and passes on another value than it learns. `edsnn` has a continuous third factor. `neuroseq` goes through PyNN, and was not tried.
 
@@ -126,7 +126,6 @@ NEST drew another network, which fired at 4.9 and 5.8 Hz where ours did at 6.4 a
 ## What comes next
 
 - **Speed of the solver.** It also integrates the linear synaptic variables, whose jumps force substeps. Giving it their exact values would bring `iaf_cond_beta` nearer to the built-in models. A neuron's results are still copied back after each step.
-- **Long `[[synapse_values]]`** should go into a side file, as edges do. The working-memory study's `model.toml` has 713 MB, and parsing it takes most of the run.
 - **A release is worked out for one spike at a time.** `TraceBatch` could use columns, if it broke them where a trace comes twice.
 - **Continuous third factors,** as in `stdsp` and `edsnn`, need a variable of the target at each of its spikes, beside the slow trace. `stdsp` also reads `t`, and passes on a weight that is not what it learns.
 - **Vectors and loops** of a constant size could be written out in `Interpreter`.
