@@ -120,6 +120,19 @@ TEST(Shares, NoMoveBeginsWhoseWeightsWouldArriveTooLateToRepayIt) {
   EXPECT_EQ(first_move_of_the_target(45, 90), std::nullopt);
 }
 
+TEST(Shares, AQuickMoveFollowsOnlyTheClearDifferences) {
+  const Machines machines = machines_of(8, 8);
+  MoveJudge judge(machines, equal_shares(8));
+  std::vector<MoveJudge::Period> ranks;
+  for (const double seconds : {2.0, 1.6, 4.0, 2.5, 2.0, 1.7, 3.6, 2.3}) ranks.push_back({seconds, 100, 1.5});
+  std::optional<MoveJudge::Move> move;
+  for (int period = 0; period < 10 && !move; ++period) move = judge.note(ranks, 1e6);
+  const Shares shares = move.value().shares;
+  const double usual = shares[0];
+  EXPECT_THAT(shares, testing::ElementsAre(usual, usual, testing::Lt(0.6), usual, usual, usual,
+                                           testing::Lt(0.6), usual));
+}
+
 TEST(Shares, APeriodEndsWithinSecondsHoweverLongAnIntervalTakes) {
   using namespace std::chrono_literals;
   EXPECT_TRUE(is_period_over(5s, 40, 100s));

@@ -45,14 +45,26 @@ std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<cons
   return evened;
 }
 
-/// Machines that are about as fast as the middle one keep equal shares beside a slow one.
-void level_the_usual(std::span<Capacity> ranks) {
+double middle_cost(std::span<const Capacity> ranks) {
   std::vector<Capacity> sorted(ranks.begin(), ranks.end());
   std::ranges::sort(sorted, {}, &Capacity::cost);
-  const double usual = sorted[(sorted.size() - 1) / 2].cost;
+  return sorted[(sorted.size() - 1) / 2].cost;
+}
+
+/// Machines that are about as fast as the middle one keep equal shares beside a slow one.
+void level_the_usual(std::span<Capacity> ranks, double margin = noise) {
+  const double usual = middle_cost(ranks);
   for (Capacity& rank : ranks) {
-    if (std::abs(rank.cost - usual) <= noise * usual) rank.cost = usual;
+    if (std::abs(rank.cost - usual) <= margin * usual) rank.cost = usual;
   }
+}
+
+/// Some seconds tell of the slowest machines, but not whether the lesser differences will last.
+std::vector<Capacity> with_clear_differences(const Machines& machines, std::span<const Capacity> ranks) {
+  std::vector<Capacity> evened = evened_by_machine(machines, ranks);
+  const double excess = std::ranges::max(evened, {}, &Capacity::cost).cost / middle_cost(evened) - 1;
+  level_the_usual(evened, std::min(excess, 1.0) / 2);
+  return evened;
 }
 
 /// The most that each rank computes within `time`.
@@ -159,9 +171,14 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
     return (lost_so_far_s >= move_s || (lasts && is_rested)) && gain_per_period_s > 0 && is_repaid;
   };
   if (lost_s_ > 0) {
-    Shares better = balance(machines_, sums_, hubs_);
-    if (is_due(better, lost_s_, gain_s, lasted_s_ >= lasting_s && lost_s_ >= lasting_loss * lasted_s_))
-      return Move{std::move(better), periods_ > periods_on_trial ? 1 : patience_};
+    const double patience = periods_ > periods_on_trial ? 1 : patience_;
+    if (Shares better = balance(machines_, sums_, hubs_); is_due(better, lost_s_, gain_s, false))
+      return Move{std::move(better), patience};
+    if (lasted_s_ >= lasting_s && lost_s_ >= lasting_loss * lasted_s_) {
+      Shares better = balance(machines_, with_clear_differences(machines_, sums_), hubs_);
+      if (is_due(better, 0, (1 - noise) * time_s - slowest_time(better, latest), true))
+        return Move{std::move(better), patience};
+    }
   }
   if (!is_due(returned, lost_without_return_s_ / patience_, return_gain_s, false)) return {};
   return Move{returned, patience_ * patience_growth};
