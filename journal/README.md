@@ -118,9 +118,10 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [pynest-scripts](pynest-scripts.md) | A stand-in for the `nest` module notes each call, and writes a model file at `Simulate`. | In part: [live-kernel](live-kernel.md), [one-script-many-machines](one-script-many-machines.md) |
 | [parting-edit](parting-edit.md) | A kept run gets a script's last changes even if the script is killed, or says that it lacks them. | |
 | [statuses-with-true-values](statuses-with-true-values.md) | A status holds only values that are true, and no stand-ins. | |
-| [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | |
+| [live-kernel](live-kernel.md) | The program lives on between a script's calls. A run is its first model and a log of changes. | In part: [rewiring](rewiring.md) |
 | [scripts-that-go-on](scripts-that-go-on.md) | A script that is started again gets its earlier answers from the kept run, and then goes on live. | |
 | [cheap-calls](cheap-calls.md) | Loops over single connections, neurons and recorders do not pay for all of them in each call. | |
+| [rewiring](rewiring.md) | An edit adds neurons and projections and removes pairs, and the rows are built again from memory. | |
 | [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
 | [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
 | [one-script-many-machines](one-script-many-machines.md) | Only the first machine runs the script, and the others serve it. | |

@@ -70,6 +70,8 @@ The log, branches and spikes in flight already follow the gain, so they needed n
 
 ## New neurons and connections
 
+[rewiring](rewiring.md) has replaced this section.
+
 `Create` and `Connect` of neurons stay refused after a `Simulate`, since NEST has no single result there. Four parrots were given one connection, from the second to the third, and a call
 ended with a spike of the second still held. After a `Connect` from the first to the fourth, NEST 3.11 delivered that spike to the third, and NEST 3.10 to the fourth.
 

@@ -29,6 +29,8 @@ The engine is built again from the state in memory, as for a new gain.
 | How do learned weights find their place? | Each target's old and new lists are drawn, and merged by type, port and source. All synapses of such a key go together. | |
 | Where do new neurons live? | `Placement::with_sources` goes on with the turns, so no old neuron moves. A whole checkpoint says how many sources it has, and a recovery begins with the first model's placement. | A new epoch would simulate again from the last checkpoint, which may be step 0. Spare sources would cost every script. Items inside other neurons' items would reach every reader. |
 
+The first `with_sources` was wrong for blocks: the member that begins a round drifted beyond the last. Only its unit test showed that, since the seeded scripts have a single block.
+
 A checkpoint never has a dormant projection: one that includes the edit lies at a slice's end, or at the script's, where all wake.
 
 Added sections stand among the edit's `[[population]]` and `[[projection]]`, beyond those that its `order` names. Release 0.9.0's readers skip unknown keys and entries, but refuse that.
@@ -41,7 +43,8 @@ Added sections stand among the edit's `[[population]]` and `[[projection]]`, bey
 | Nearest-neighbour rules, or a `Kplus` | They pair with whatever NEST's history still holds, which depends on which other synapses have read it. |
 | A learning delay that exceeds the target's earlier ones by more than `min_delay` | NEST may have dropped the trace that it asks for. |
 | The first triplet rule beside other learning | NEST has kept the second trace, and the program only does so for a model that reads it. |
-| NESTML models, dopamine, a `volume_transmitter`, normalized types | Not built. An edit carries no files, and a modulator's history has one start. |
+| Synapses in NESTML | Their handlers may act on any earlier spike of the target. |
+| Dopamine, a `volume_transmitter`, normalized types | Not built. A modulator's history has one start, and a normalization one type. |
 | `--wiring by-source`, `--write-model` | Not built. The first decides for the whole model which projections are drawn. |
 
 ## Times

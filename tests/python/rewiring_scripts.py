@@ -117,7 +117,7 @@ class Script:
 
     def create(self):
         """With devices of their own."""
-        nest, others = self.nest, ["iaf_cond_exp", "aeif_cond_alpha", "iaf_psc_delta"] * self.noisy
+        nest, others = self.nest, ["iaf_cond_exp", "gif_psc_exp", "iaf_psc_delta"] * self.noisy
         new = self.population(self.pick(1, 4), self.pick("iaf_psc_exp", "iaf_psc_alpha", *others))
         new[0].V_m = -58.0
         if self.noisy:

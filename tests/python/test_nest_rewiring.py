@@ -231,6 +231,51 @@ def test_spikes_under_way(end_ms):
     assert recorder.events["senders"].tolist() == [2, 3]
 
 
+def test_a_later_neuron_may_be_written_in_nestml():
+    source = firing(1)
+    nest.Connect(source, source, syn_spec={"weight": 0.0})
+    nest.Simulate(20.5)
+    new = nest.Create("mat2_psc_exp", params={"I_e": 400.0})
+    nest.Connect(source, new, syn_spec={"weight": 500.0})
+    nest.Simulate(40)
+    assert new.V_m == pytest.approx(-46.2361127, abs=1e-7)
+
+
+def test_a_written_model_lacks_what_was_disconnected(tmp_path):
+    script = """
+import nest
+nest.Create("spike_recorder")
+neurons = nest.Create("iaf_psc_exp", 3)
+nest.Connect(neurons, neurons)
+nest.Disconnect(neurons, neurons)
+nest.Disconnect(nest.GetConnections(neurons[:2], neurons[2]))
+nest.Simulate(1)
+"""
+    assert run_text(script, "--write-model", "model.toml", folder=tmp_path).returncode == 0
+    rows = all_weights(spikemux.run(tmp_path / "model.toml", tmp_path / "run", progress=False), 1)
+    assert sorted(row[:2] for row in rows) == [(2, 3), (3, 2), (4, 2), (4, 3)]
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ("without = [{ sources = [1, 2], targets = [1] }]", "as long as the list of sources"),
+        ("without = [{ sources = [1], targets = [3] }]", "1 to 2"),
+        ("without = [{ source = 1 }]", "target"),
+        ("rows = { source = [1], target = [2], weight = [1], delay = [0] }", "row 1"),
+        ("file = 'x'\nrows = { source = [], target = [], weight = [], delay = [] }", "no use for file"),
+    ],
+)
+def test_wrong_lists_in_a_model_file(keys, message, tmp_path):
+    rule = "rule = 'from_file'" if "rows" in keys else "rule = 'all_to_all'\nsource = 'E'\ntarget = 'E'"
+    neurons = "[[population]]\nname = 'E'\nsize = 2\nmodel = 'iaf_psc_exp'"
+    (tmp_path / "model.toml").write_text(
+        f"[simulation]\nduration_ms = 1\n{neurons}\n[[projection]]\n{rule}\n{keys}"
+    )
+    with pytest.raises(spikemux.InputError, match=message):
+        call("plan", tmp_path / "model.toml")
+
+
 def test_new_connections_stand_last_until_their_slice_has_ended():
     neurons = firing(3)
     nest.Connect(neurons[1:], neurons[1:])

@@ -44,9 +44,8 @@ def check_late_neurons(model: NestModel, nodes: Nodes, options: Options, setting
     require_rewiring("a Create of neurons", options, settings)
     if not nodes.populations:
         raise unsupported("creating the first neurons after Simulate")
-    if model.rules.definition or model.original == "volume_transmitter":
-        kind = "the NESTML model " if model.rules.definition else ""
-        raise unsupported(f"a Create of {kind}{model.name} after Simulate")
+    if model.original == "volume_transmitter":
+        raise unsupported("a new volume_transmitter after Simulate")
 
 
 class LateLinks:

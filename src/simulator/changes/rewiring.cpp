@@ -98,7 +98,7 @@ Model Rewiring::applied_to(const Model& old) const {
   for (const Population& each : old.populations) draft.populations.add(each.name);
   if (adds_neurons()) read_populations(keys, draft);
   for (const Population& each : std::span(model.populations).subspan(old.populations.size())) {
-    if (each.defined_model || each.model->name == VolumeTransmitter::name)
+    if (each.model->name == VolumeTransmitter::name)
       throw InputError(fmt::format("{}: a running model cannot get a {}", each.origin, each.model->name));
   }
 
