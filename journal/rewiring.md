@@ -49,7 +49,22 @@ Added sections stand among the edit's `[[population]]` and `[[projection]]`, bey
 
 ## Times
 
-TIMES
+These are seconds for a call and the `Simulate(1)` after it, on 8 threads. Half of the synapses learn. They are single runs on a machine with a load of 50 to 70, so trust only large factors.
+
+| Call | 1M synapses | NEST 3.11 | 50M, drawing all lists | 50M, drawing only those that change | NEST 3.11 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The first build | 0.09 | 0.61 | 0.50 | 0.44 | 3.2 |
+| `Connect` of 10,000 static synapses | 0.07 | 0.31 | 2.9 | 1.1 | 1.0 |
+| `Connect` of 10 learning synapses for each neuron | 0.07 | 0.49 | 3.2 | 1.4 | 1.4 |
+| `Disconnect` between 100 and 1,000 neurons | 0.06 | 8.0 | 2.4 | 1.1 | 21 |
+
+## The studies
+
+| Study | Outcome |
+| --- | --- |
+| APE-group/WTA-states | It runs unchanged. Its two plastic assemblies ended with mean weights of 2.46 and 2.80, and in NEST with 2.85 and 2.34, for one seed each. |
+| APE-group/ThaCo2 | It is written for NEST 2 and Python 2, and lacks its data. `ThaCo_LearningNC`, ported and cut to four classes of made-up patterns, ran its 64 s with four rounds of `Create` and `Connect`. |
+| sanjayankur31/Sinha2016 | Not tried: it needs structural plasticity and a patched kernel. |
 
 ## The way on
 

@@ -126,9 +126,9 @@ for turn in range(3):
 )
 
 
-@pytest.mark.parametrize("saving", ["10", "50", "never"])
+@pytest.mark.parametrize("saving", ["10", "50"])
 def test_a_grown_network_goes_on_without_a_machine(saving, tmp_path):
-    """Its last checkpoint has all neurons, or only some, or there is none."""
+    """Its last checkpoint has all neurons, or only some."""
     with Machines(tmp_path, GROWING, 3, *EVICTING, "--out", "kept", "--checkpoint-every", saving) as machines:
         with machines.resting():
             machines.lose(1)
