@@ -65,10 +65,10 @@ int rehearse(const Arguments& arguments) {
   const launch::Options options = launch::completed(launch::normalised(request.options));
   const launch::AssumedLayout layout(launch::settings_from(options), arguments.machines);
   sim::Model model = sim::checked(sim::load_model(request.model_file.value(), request.overrides));
-  std::optional<launch::PartialActivity> measured;
+  std::optional<launch::MeasuredActivity> measured;
   if (!arguments.rates_from.empty()) measured = activity_in_run(model, arguments.rates_from);
-  const Report report =
-      launch::rehearse({std::move(model), options, layout, arguments.rank, arguments.rate_hz, measured});
+  const Report report = launch::rehearse(
+      {std::move(model), options, layout, arguments.rank, arguments.rate_hz, std::move(measured)});
   if (arguments.json) {
     fmt::print(answers(), "{}\n", report.dump(2));
   } else {

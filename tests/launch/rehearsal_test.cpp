@@ -32,6 +32,19 @@ TEST(Rehearsal, PopulationsFireAlikeOnlyWithTheSameParametersAndInput) {
   EXPECT_THAT(find_inhibitory(load(cortex)), ElementsAre(false, false, true));
 }
 
+TEST(Rehearsal, ACourseKeepsBurstsAndTheMeanButNotChance) {
+  EXPECT_TRUE(course_of({}).empty());
+  EXPECT_TRUE(course_of(std::vector<std::uint32_t>{0, 0}).empty());
+  EXPECT_TRUE(course_of(std::vector<std::uint32_t>{91, 109, 100, 100}).empty());
+  const std::vector<RateCourse> courses = {course_of(std::vector<std::uint32_t>{0, 0, 0, 400}), {}};
+  const auto rates_in = [&](std::size_t interval) {
+    return in_interval({{5, 1}, {7, 1}}, courses, interval);
+  };
+  EXPECT_NEAR(rates_in(7)[0].rate_hz, 20, 0.05);
+  EXPECT_NEAR(3 * rates_in(0)[0].rate_hz + rates_in(3)[0].rate_hz, 4 * 5, 1e-4);
+  EXPECT_EQ(rates_in(3)[1].rate_hz, 7);
+}
+
 TEST(Rehearsal, MadeUpSpikesHaveEachPopulationsRateAndSpread) {
   const sim::Model model = load("tests/cli/balanced.toml");
   const Activity wanted = {{.rate_hz = 5, .spread = 0.9}, {}, {.rate_hz = 40, .spread = 0.3}};

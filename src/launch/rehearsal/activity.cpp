@@ -27,6 +27,27 @@ PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_
           std::clamp(std::sqrt(std::max(0.0, variance)), least_spread, most_spread)};
 }
 
+RateCourse course_of(std::span<const std::uint32_t> spikes) {
+  const auto size = static_cast<double>(spikes.size());
+  double mean = 0;
+  double variance = 0;
+  for (const double count : spikes) mean += count / size;
+  for (const double count : spikes) variance += (count - mean) * (count - mean) / size;
+  if (variance <= mean) return {};
+  // The made-up spikes bring their own chance, which is less for a larger copy of the population.
+  const double kept = std::sqrt(1 - mean / variance);
+  RateCourse course;
+  for (const double count : spikes) course.push_back(static_cast<float>(std::lerp(1.0, count / mean, kept)));
+  return course;
+}
+
+Activity in_interval(Activity activity, std::span<const RateCourse> courses, std::size_t interval) {
+  for (std::size_t i = 0; i < courses.size(); ++i) {
+    if (!courses[i].empty()) activity[i].rate_hz *= courses[i][interval % courses[i].size()];
+  }
+  return activity;
+}
+
 Activity with_guesses(const PartialActivity& known) {
   constexpr PopulationActivity guess{.rate_hz = 5, .spread = 0.5};
   Activity activity;

@@ -26,6 +26,21 @@ using HalfCounts = std::array<std::uint32_t, 2>;
 /// From some of a population's neurons, at least one.
 PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_ms);
 
+/// A population's rate in consecutive intervals, over its mean. It repeats, and is empty for a steady rate.
+using RateCourse = std::vector<float>;
+
+/// From its spikes in those intervals, less the swings that chance explains.
+RateCourse course_of(std::span<const std::uint32_t> spikes);
+
+/// Both by population.
+struct MeasuredActivity {
+  PartialActivity means;
+  std::vector<RateCourse> courses;
+};
+
+/// In the interval with that number. `courses` may be empty.
+Activity in_interval(Activity activity, std::span<const RateCourse> courses, std::size_t interval);
+
 /// With a typical rate for each population that has none.
 Activity with_guesses(const PartialActivity& known);
 

@@ -122,7 +122,7 @@ Activity settle_on_a_sample(sim::Model model, Settings settings, const PartialAc
 PartialActivity known_activity(const RehearsalRequest& request, const Settings& settings,
                                const Placement& placement) {
   PartialActivity known =
-      !request.measured ? PartialActivity(request.model.populations.size()) : *request.measured;
+      !request.measured ? PartialActivity(request.model.populations.size()) : request.measured->means;
   if (are_fair_samples(placement) || std::ranges::all_of(known, [](auto each) { return each.has_value(); }))
     return known;
   const Activity settled = settle_on_a_sample(with_all_recorded(request.model), settings, known);
@@ -226,9 +226,12 @@ Report rehearse(const RehearsalRequest& request) {
     rehearsed[i]->rank.restart();
   });
   say(fmt::format("timing {:.10g} ms", last_step * model.step_ms));
+  // An area's bursts fall on the ranks that have its blocks, and the others wait for those.
+  const bool follows_course = request.measured && !are_fair_samples(placement);
+  const auto courses = follows_course ? std::span(request.measured->courses) : std::span<const RateCourse>();
   Lockstep lockstep(*side_by_side);
   side_by_side->run([&](Worker i) {
-    rehearsed[i]->run = time_run(rehearsed[i]->rank, rehearsed[i]->activity, last_step, lockstep);
+    rehearsed[i]->run = time_run(rehearsed[i]->rank, rehearsed[i]->activity, courses, last_step, lockstep);
   });
   return report_on(*rehearsed[chosen], request, count, bare_bytes);
 }

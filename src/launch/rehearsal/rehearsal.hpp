@@ -13,7 +13,7 @@ struct RehearsalRequest {
   AssumedLayout layout;
   std::optional<Rank> rank;  ///< By default the most loaded.
   std::optional<double> rate_hz;
-  std::optional<PartialActivity> measured;  ///< In an earlier run.
+  std::optional<MeasuredActivity> measured;  ///< In an earlier run.
 };
 
 /// The keys of a run's report, for that rank, and the forecasts under "rehearsal". Throws InputError at once

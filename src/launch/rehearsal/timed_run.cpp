@@ -27,10 +27,11 @@ Traffic since(Traffic before, Traffic now) {
 }
 
 /// Returns the last step that has its frames.
-Step prepare_batch(LoneRank& rank, const Activity& activity, Step step, Step last_step) {
+Step prepare_batch(LoneRank& rank, const Activity& activity, std::span<const RateCourse> courses, Step step,
+                   Step last_step) {
   while (step < last_step && rank.others().prepared_bytes() < batch_bytes) {
     const Interval interval = interval_after(step, last_step, rank.model());
-    rank.prepare(interval, activity);
+    rank.prepare(interval, in_interval(activity, courses, step / rank.model().interval_steps));
     step = interval.last;
   }
   return step;
@@ -54,7 +55,8 @@ Step Lockstep::least(Step own) {
   return least_;
 }
 
-TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step, Lockstep& lockstep) {
+TimedRun time_run(LoneRank& rank, const Activity& activity, std::span<const RateCourse> courses,
+                  Step last_step, Lockstep& lockstep) {
   TimedRun run{.result = {},
                .stats = rank.engine().stats(),
                .interval_times = {},
@@ -62,7 +64,7 @@ TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step, Lock
                .received = rank.others().traffic()};
   Duration waited{};
   for (Step step = 0, prepared = 0; step < last_step;) {
-    prepared = prepare_batch(rank, activity, prepared, last_step);
+    prepared = prepare_batch(rank, activity, courses, prepared, last_step);
     const Step prepared_by_all = lockstep.least(prepared);
     rank.wake_workers();
     lockstep.meet();

@@ -33,6 +33,7 @@ struct TimedRun {
 };
 
 /// Takes the rank from step 0 to `last_step`. The clock stands while the others' spikes are made up.
-TimedRun time_run(LoneRank& rank, const Activity& activity, Step last_step, Lockstep& lockstep);
+TimedRun time_run(LoneRank& rank, const Activity& activity, std::span<const RateCourse> courses,
+                  Step last_step, Lockstep& lockstep);
 
 }  // namespace spikemux::launch
