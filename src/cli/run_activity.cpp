@@ -10,8 +10,8 @@
 namespace spikemux::cli {
 namespace {
 
-/// In intervals, at the end of the run.
-constexpr Step longest_course = 1000;
+/// In intervals, at the end of the run. That is a rehearsal's usual second, even with intervals of 0.1 ms.
+constexpr Step longest_course = 10'000;
 
 /// The neurons of a population that were recorded in the end, over the time in which they all were.
 class Counts {
