@@ -47,7 +47,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [synapse-records](synapse-records.md) | A synapse's target and delay take only the bits that they need, and a source's state is kept once for a row. | |
 | [the-build](the-build.md) | The build appends synapses to bins of sources, and then sorts one bin at a time. | |
 | [drawn-synapses](drawn-synapses.md) | Static synapses can be drawn again at each spike, so that they need no rows. | |
-| [the-users-shape](the-users-shape.md) | Placing related areas together, and sums by step, did not make a rank of 256 × 48 faster. | |
+| [the-users-shape](the-users-shape.md) | Placing related areas together, sums by step, and rows of a fixed size did not make a rank of 256 × 48 faster. | |
 | [engine-details](engine-details.md) | This lists the finer rules of the engine in 0.7.0, none of which changes a result. | |
 
 ## Applications that embed the library
@@ -142,6 +142,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [saving-spikes](saving-spikes.md) | Most checkpoints log spikes in place of learned weights, and a recovery replays them. | In part: [weights-in-slices](weights-in-slices.md) |
 | [weights-in-slices](weights-in-slices.md) | Each checkpoint stores a few slices of the learned weights. | In part: [slices-on-a-slow-network](slices-on-a-slow-network.md) |
 | [slices-on-a-slow-network](slices-on-a-slow-network.md) | The slices take the longest cycle whose recovery fits 120 s. | |
+| [brief-input](brief-input.md) | A brief checkpoint stores the spikes in flight, and only how the sums differ from what those would bring. | |
 | [two-levels-of-slices](two-levels-of-slices.md) | Fresh slices on the own disk shorten most recoveries, and a slow link is sent beside the checkpoints. | |
 | [live-moves](live-moves.md) | Learned weights go from memory to memory beside the run, and only the neurons that have arrived are replayed. | |
 | [shared-folder](shared-folder.md) | A rank checks its right once for a save, and the members enter a folder side by side. | |

@@ -74,7 +74,19 @@ It is a tie. A worker's sums have about as many cells as it has deliveries, and 
 
 The sorting cost `cortex_4m` 9 to 16%.
 
+## Rows of a fixed size
+
+`fixed-rows.patch` in [bench/lost_designs](../bench/lost_designs/README.md) gives the product the best case of that design. It cuts each feed's synapses into rows of one length, so there is no index, no padding and no overflow, and the deliveries stay as many.
+
+The EPYC's host was taking much of its time, so only 5 of 18 runs were undisturbed. These have 24 workers, and give the time of delivering and the median interval, in ms.
+
+| | With the index | Without |
+| --- | --- | --- |
+| 32 areas | 272 and 0.635 (0.8.2) | 271 and 0.610; 252 and 0.594 |
+| 32 areas, learning | 562 and 1.25; 530 and 1.19 | 667 (disturbed) and 1.19 |
+
+So the best case gains 0 to 6%, which agrees with the look-up's 5 to 7% of the profile. A real design would pay for padding and overflow out of that, so it was not built.
+
 ## Bounded, and not built
 
-- **Rows of a fixed size** would save the look-up of rows, which has 5% of the areas' time, and take more memory.
-- **Packing and relaying** take 40 to 70 µs an interval: 2% of the areas' time with 12 workers and 6% with 32, where `cortex_4m` has 9%. No function has a large part of it. On real machines the hops take far longer.
+- **Packing and relaying** take 40 to 70 µs an interval: 2% of the areas' time with 12 workers and 6% with 32, where `cortex_4m` has 9%. No function has a large part of it. On real machines the hops take far longer. In three later runs each of `cortex_4m` and `hpc_4m` on 24 workers, they took 50 to 58 µs, which is 7.3 to 8.4% and 3% of the time. So even without them, `cortex_4m` would gain 1.09 times.

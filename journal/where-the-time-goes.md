@@ -96,7 +96,7 @@ What stands in the way, in the order of its cost:
 
 1. **No shard leaves a robbed machine in time.** A move is still a save, a build and a replay on all machines. The slowest machine computed for 67 s, and the mean one for 20.
 2. **The exchange has a tail of its own.** The run took 54 s more than the slowest machine's computing and the saves together. In each interval another machine may be late, and frames cross two relays that may be robbed or busy with copies.
-3. **The brief checkpoint** is 210 MB for each machine, mostly pending input, and crosses the slowest path in every save.
+3. **The brief checkpoint** is 210 MB for each machine, mostly pending input, and crosses the slowest path in every save. It has since [shrunk to 17 MB](brief-input.md).
 
 ## One machine, beside 0.8.2
 
