@@ -94,6 +94,14 @@ The table has the rehearsal's time over a real run's, with `--machines 1 --rates
 | `multi_area.py` | 0.53, 0.61, 0.56 | 0.93, 0.95, 0.88 |
 | The suite's `many_areas` | 0.55, 0.59, 0.60 | 0.71, 0.75, 0.74 |
 
-**The last still misses the aim of 20%.** Its six busy areas fire in bursts: the variance of their spikes in an interval is 40 times the mean. Its computing is forecast well, and its waiting is not. `rate-courses.patch` in [bench/lost_designs](../bench/lost_designs/README.md) repeats each population's measured course of rates.
-That gave 0.70, 1.67 and 0.45 on a machine whose host was taking much time, which decides nothing. It is the thing to try again.
-With that patch, 24 unequal learning areas gave 1.35, 1.31 and 1.03 there. Without it they were not timed.
+The last one's six busy areas fire in bursts: the variance of their spikes in an interval is 40 times the mean. Its computing was forecast well, and its waiting was not.
+So with blocks and `--rates-from`, each population now repeats its measured course of rates, less the swings that chance explains.
+
+| `many_areas`, with new seeds | Rehearsal over real run |
+| --- | --- |
+| 0.8.2 | 0.62, 0.61, 0.52 |
+| A course of the last 1,000 of the run's 1,200 intervals | 0.87, 0.58, 0.73. The host disturbed the last two real runs. |
+| **Of all, up to 10,000** | 0.83, 0.95, 0.83, 0.84, 0.86, 0.86 |
+
+It still leaves out the record, which takes 3%, and the wait for a rank's slowest worker is shorter. Where the host took much time, six pairs gave anything from 0.1 to 1.6, so a rehearsal needs a quiet machine.
+There, an earlier try also gave 1.35, 1.31 and 1.03 for 24 unequal learning areas. Those were not timed again.
