@@ -30,3 +30,46 @@ A second port for parrots would have changed their sums and items. A *silent* ty
 
 A frozen neuron goes on in the program, but its spikes are dropped, and the script keeps the state that it had. Freezing the state itself would put a mask into every neuron kernel.
 That would only serve thawing, which is refused: NEST goes on adding input to a frozen neuron's ring buffer, and delivers the sum when it thaws.
+
+## Times
+
+`bench/rules/individual.py deliveries` has 2,000 parrots with 500 synapses each, on one thread. These are nanoseconds for a delivery, by the clock. **The machine had a load of about 75 on 32 cores**, so trust only the ratios. NEST had half as many neurons.
+
+| Model | One set | 8 types | 64 types | Individual | NEST 3.11 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `stdp_synapse` | 18 | 12 | 23 | 61–85 | 225–333 |
+| `stdp_triplet_synapse` | 11 | 13 | 27 | 61–66 | 128–307 |
+| `tsodyks2_synapse` | 3 | 6 | 20 | 43–44 | 78–108 |
+
+Types still win with 8 synapses in a row. So a script's listed connections share an individual type only if they have more than 64 sets, and either rows of fewer than 3 or more than 2,048 sets.
+
+`individual.py calls --neurons 20000` has 10 million synapses. These are milliseconds for a `set` and the next step, in one run at a similar load:
+
+| Selection | Synapses | One value | A value for each |
+| --- | ---: | ---: | ---: |
+| 1, 100 and 1,000 sources | 500, 50,000 and 500,000 | 6, 8 and 12 | 6, 78 and 520 |
+| 1, 100 and 1,000 targets | The same | 5, 32 and 53 | 6, 62 and 820 |
+| All | 10,000,000 | 3 | |
+
+A selection also walks past the type's rows, and one by target reads the rows of all its sources.
+
+Lists were first plain arrays of TOML. A million drawn values then took 9.8 s to start, and a published study's 12.8 million took 200 s and 5.6 GB. Packed strings, which the TOML library never sees, made the first 4.1 s, and a value for each of 500,000 took 0.4 s in place of 1.7.
+The study was not timed again.
+
+## Two studies
+
+[Their figures](../docs/builders/agreement-with-nest.md#published-models) are beside the other published models.
+
+**ThaCo1-FullPlast** starts each stage by `os.system("python3 ...")`, where `import nest` would have given the real NEST. That is on purpose (bug 418), so `--subprocesses` asks for the other way.
+NEST 3.11 itself refuses the study, which keeps its `SynapseCollection`s across `Simulate`. For the comparison, a wrapper fetched them again. Its MNIST training features were not in the snapshot, so both ran its CIFAR-10 data.
+Its own settings shortened the protocol to training, a test with one image of each class, and 12 s of sleep. All its changes reach whole types.
+
+**WTA-states** needed only rewiring. Its `set_learning` selects the model `stdp_synapse`, while its connections have copies of that, so it sets nothing, in NEST too. It has no seed, so a wrapper gave it some, and gave NEST one thread for the times.
+
+## What is left
+
+- A row with one own value takes the scalar path whole. Stretches of equal values could take the kernel.
+- No replay knows own values, so a large run with any stores all weights in every checkpoint. `plan` counts neither the arrays nor the own traces.
+- A drawn parameter is listed by the script, so one `Connect` can have 20 million. The program could draw it by law, as it does weights. Long lists belong in a file beside the model, as edges do.
+- After `Simulate`, `u`, `x` and `Kplus` cannot be set, `Wmax` cannot change its sign, and a rule in NESTML takes a parameter only for a whole type.
+- Thawing a neuron, sampling a frozen one, and freezing other devices than three generators are refused.

@@ -80,6 +80,19 @@ def test_a_request_to_replay_the_weights_does_not_lose_own_values(expected, tmp_
     assert digests(spikemux.resume(run, duration=300, progress=False)) == expected
 
 
+def test_a_branch_can_begin_to_differ_from_an_origin_that_replays_its_weights(tmp_path):
+    rules, reports = {"stdp_synapse": {"lambda": 0.1, "tau_plus": 7.0}}, []
+    plain = network(rules, 200)
+    plain.document["synapse_values"], plain.document["synapse_type"][0]["individual"] = [], None
+    file = network(rules, 300).save(tmp_path / "new.toml")
+    for every in ("checkpoint", 1000):
+        options = {"threads": 1, "progress": False, "weights_every": every}
+        origin = spikemux.run(plain, tmp_path / f"origin-{every}", checkpoint_every=20, **options)
+        reports.append(digests(spikemux.branch(origin, tmp_path / f"branch-{every}", model=file, **options)))
+    assert reports[0] == reports[1]
+    assert reports[0] != digests(spikemux.branch(origin, tmp_path / "same", duration=300, **options))
+
+
 def test_values_for_all_synapses_equal_those_of_the_type(tmp_path):
     own, common = network(), network()
     own.document["synapse_values"] = [{"synapse_type": rule, "params": each} for rule, each in RULES.items()]

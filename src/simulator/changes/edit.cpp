@@ -1,5 +1,7 @@
 #include "simulator/changes/edit.hpp"
 
+#include <fmt/format.h>
+
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/rewiring.hpp"
 #include "simulator/changes/variants.hpp"
@@ -224,7 +226,7 @@ void Edit::read_individual_values(const Model& model, Model& network) {
     const std::string& name = model.synapse_types[type].name;
     const std::string obstacle = obstacle_to_individual(model, network, type);
     const bool begins_now = type >= sections_->old_types && !learns(model.synapse_types[type]);
-    if (!obstacle.empty() && !begins_now) sections_->table.refuse(name + " " + obstacle);
+    if (!obstacle.empty() && !begins_now) sections_->table.refuse(fmt::format("{} {}", name, obstacle));
     if (as_defined(model.synapse_types[type].model) != nullptr && reverses_weights(model, network, type))
       sections_->table.refuse(name + " must keep the sign of its weights");
   }
