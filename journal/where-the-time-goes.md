@@ -109,4 +109,22 @@ What stands in the way, in the order of its cost:
 | `microcircuit` | 0.349, 0.352, 0.401, 0.402 | 0.386, 0.365, 0.384, 0.362 |
 | `areas.py 16 --scale 0.1 --learning` | 6.35, 6.57, 6.60, 6.46 | 6.28, 6.63, 6.58, 6.33 |
 
-Nothing became faster here. `cortex_62k_stdp` was slower in every turn, by 3% in the median, and the cause was not looked for.
+Nothing became faster here. `cortex_62k_stdp` was slower in every turn, by 3% in the median.
+
+## Why was `cortex_62k_stdp` slower?
+
+Only a part of the cause was found, and nothing was mended. These are the seconds of nine turns with three seeds, on a quiet EPYC with 32 cores.
+
+| | Median | Range | Outside the engine, ms |
+| --- | ---: | --- | --- |
+| 0.8.2 | 1.98 | 1.89 to 2.31 | 42 to 48 |
+| `0b17ae54` | 2.00 | 1.88 to 2.08 | 48 to 66 |
+| The same with `aligned-kernels.patch` | 2.01 | 1.86 to 2.19 | 50 to 65 |
+
+The present code was slower in six of the nine turns, by 2.4% in the median of the pairs. One program's runs of one seed differ by more than that.
+
+- **Outside the engine, 0.6% are certain.** The two readings of [the vital signs](vital-signs.md) take 4 ms of those 12, nearly all for finding the sample. That happens once, so a longer run does not feel it. The rest has no single function.
+- **The kernels are not it.** With AVX2 their main functions have at most 20 instructions more than in 0.8.2. Side by side on a Xeon, the samples of the four largest that learn agreed to about 1%.
+- **Their addresses had moved,** so we tried aligning them. That was a tie, and is in [bench/lost_designs](../bench/lost_designs/README.md).
+
+Both releases spend about 13 ms on the log of spikes, in one worker for which the others then wait. That is the next 0.6% to get.
