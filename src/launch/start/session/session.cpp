@@ -282,7 +282,7 @@ void Session::tell(const Outcome& outcome, const std::string& further_advice) co
   say(describe_saved());
   if (!further_advice.empty()) say(further_advice);
   if (request_.is_served() && !request_.is_temporary)
-    say("the script goes on from there if it is started again with the same --out; only without it,");
+    say("the script can go on if you start it again with the same --out, but not after the command below");
   say("to go on: " + command_to_go_on(request_, unstored_options()));
 }
 
