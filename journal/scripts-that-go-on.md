@@ -46,6 +46,14 @@ A run that `spikemux resume` has taken on is refused. Its two checkpoints may bo
 `answers.log` has 8 bytes for each recorded spike, 24 for each sample, all that the script has read, and 16 for each neuron that has fired in a call. The last are for `t_spike` and `Ca`, and dominate a closed loop on a large network:
 100,000 neurons at 5 Hz in calls of 10 ms would store 8 MB for each second of model time. `--disk-budget` counts the file, but does not limit it.
 
+One closed loop was timed, once, on a loaded machine: 10,000 learning neurons at 32 Hz, of which 500 were recorded, in 2,000 calls of 10 ms. It took 46 s, and started again it was at the same place after 3.5 s.
+It went on from 65 ms before its end. Its answers took 106 MB, beside 1.7 MB of record and 50 MB of checkpoints.
+
+## How it was tested
+
+Besides `tests/python/test_nest_going_on.py`, about 70 seeded scripts were stopped up to eleven times each at random moments, by signals to the script, a rank or all processes, with other layouts in between. Another 24 ran on three machines with a witness.
+Two met [bug 1870](bugs/1870-a-taken-back-checkpoint-stays.md). All others printed what an undisturbed one does.
+
 ## The way on
 
 - Let the ranks keep `t_spike` and `Ca` in their state, and ask for them like any other variable. That ends the largest part of the file, and some work in each call.
