@@ -474,16 +474,15 @@ void IntervalLoop::report_saved() {
   observer_.on_saved(saved);
 }
 
-/// Of the checkpoint that has just been saved. The cost is split by bytes.
+/// Of the checkpoint that has just been saved.
 void IntervalLoop::count_cost() {
-  const auto replayable = static_cast<double>(forms_ ? forms_->chosen_bytes() : 0);
-  const double share = replayable > 0 ? replayable / (replayable + static_cast<double>(brief_bytes_)) : 0;
+  const FormChoice::CostShares shares = forms_ ? forms_->cost_shares(brief_bytes_) : FormChoice::CostShares();
   const TimePoint now = scheduler_.now();
   so_far_.result.saving_cost -= cadence_.total_cost();
-  const Duration cost = cadence_.on_saved({now, step_}, 1 - share);
+  const Duration cost = cadence_.on_saved({now, step_}, shares.fixed);
   so_far_.result.saving_cost += cadence_.total_cost();
   if (!forms_) return;
-  forms_->on_saved(std::chrono::duration_cast<Duration>(cost * share));
+  forms_->on_saved(std::chrono::duration_cast<Duration>(cost * shares.chosen));
   forms_->on_link_stored(saver_->link_time());
 
   if (!bounds_recovery(options_.checkpoints) || !is_first_on_machine(context_.communicator)) return;

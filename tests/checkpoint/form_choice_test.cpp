@@ -266,6 +266,18 @@ TEST_F(Forms, KeepFreshSlicesOnlyInSpareRoom) {
   }
 }
 
+// Otherwise they would make checkpoints rarer, and so themselves wider.
+TEST_F(Forms, DoNotCountFreshSlicesAsACostThatRarerCheckpointsSpare) {
+  host.is_sliced = true;
+  policy.slices_at_once = 1;
+  policy.fresh_at_once = 8;
+  begin(6400);
+  after(9s);
+  const auto [fixed, chosen] = choice->cost_shares(100'000'000);
+  EXPECT_DOUBLE_EQ(fixed, 0.1);
+  EXPECT_DOUBLE_EQ(chosen, 0.1);
+}
+
 TEST_F(Forms, TakeAsFewDearSlicesAsTheBuildAndTheReplayAllow) {
   host.is_sliced = true;
   host.bytes = 8'700'000'000;

@@ -134,6 +134,13 @@ std::uint64_t FormChoice::own_bytes_in(Slices slices) const {
   return static_cast<std::uint64_t>(static_cast<double>(replayable_bytes_) * width / slice_count);
 }
 
+FormChoice::CostShares FormChoice::cost_shares(std::uint64_t brief_bytes) const {
+  const std::uint64_t weights = chosen_bytes() + (fresh_ != 0 ? own_bytes_in(fresh_) : 0);
+  if (weights == 0) return {};
+  const auto all = static_cast<double>(brief_bytes + weights);
+  return {static_cast<double>(brief_bytes) / all, static_cast<double>(chosen_bytes()) / all};
+}
+
 bool FormChoice::builds_on_origin() const {
   return context_.origin && stored_.links.front().id.step <= context_.origin_step();
 }

@@ -73,6 +73,12 @@ class FormChoice {
   /// What this process has in those slices.
   std::uint64_t own_bytes_in(Slices slices) const;
 
+  /// Of the cost of the checkpoint that was chosen last, by bytes. The rest is its fresh link's.
+  struct CostShares {
+    double fixed = 1;   ///< What rarer checkpoints would spare.
+    double chosen = 0;  ///< That of chosen_bytes().
+  };
+  CostShares cost_shares(std::uint64_t brief_bytes) const;
   /// `cost` is the time that the simulation lost to chosen_bytes().
   void on_saved(Duration cost) {
     if (width_ >= 1 && !sending_)
