@@ -63,7 +63,7 @@ These are seconds for a call and the `Simulate(1)` after it, on 8 threads. Half 
 | Study | Outcome |
 | --- | --- |
 | APE-group/WTA-states | It runs unchanged. Its two plastic assemblies ended with mean weights of 2.46 and 2.80, and in NEST with 2.85 and 2.34, for one seed each. |
-| APE-group/ThaCo2 | It is written for NEST 2 and Python 2, and lacks its data. `ThaCo_LearningNC`, ported and cut to four classes of made-up patterns, ran its 64 s with four rounds of `Create` and `Connect`. |
+| APE-group/ThaCo2 | It is written for NEST 2 and Python 2, and lacks its data. `ThaCo_LearningNC`, ported and cut to four classes of made-up patterns, ran its 64 s with four rounds of `Create` and `Connect`. It was not compared, since NEST did not finish it in 11 minutes on one thread of the loaded machine. |
 | sanjayankur31/Sinha2016 | Not tried: it needs structural plasticity and a patched kernel. |
 
 ## The way on
