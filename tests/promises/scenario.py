@@ -220,6 +220,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-audit", action="store_true", help="leave out --audit, as most users do")
     parser.add_argument("--routing", help="in place of the scenario's")
     parser.add_argument("--sharing", help="in place of the scenario's")
+    parser.add_argument("--shares", choices=["auto", "equal"], help="in place of the scenario's")
     parser.add_argument("--machines", type=int, help="in place of the scenario's")
     parser.add_argument("--launcher", help="in place of the scenario's mpirun or srun, with its options")
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
@@ -230,7 +231,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def chosen_scenario(settings: argparse.Namespace) -> Scenario:
     scenario = SCENARIOS.get(settings.scenario) or drawn_churn(settings.seed)
-    names = ("routing", "sharing", "weights_every")
+    names = ("routing", "sharing", "shares", "weights_every")
     changes = {name: value for name in names if (value := getattr(settings, name))}
     first, last = (replace(layout, **changes) for layout in (scenario.first, scenario.last))
     return replace(scenario, first=first, last=last, machines=settings.machines or scenario.machines)
