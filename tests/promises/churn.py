@@ -99,16 +99,20 @@ class Churn(Faults):
         self._attempt_on([machine for machine in site.machines if machine not in site.absent], "short_start")
         self._bring_all_back()
 
-    def lost_half(self) -> None:
-        """The first or the second half of the list is destroyed at once, and replaced."""
-        machines = self._site.machines
-        self._destroy(
-            self._random.choice([machines[: len(machines) // 2], machines[-(len(machines) // 2) :]])
-        )
+    def lost_rack(self) -> None:
+        """A named rack, or else either half of the list, is destroyed at once and replaced."""
+        machines, half = self._site.machines, self._site.count // 2
+        racks = [machines[:half], machines[-half:]]
+        if self._site.layout.racks:
+            names = self._site.layout.racks.split(",")
+            racks = [[machine for machine in machines if names[machine.index] == name] for name in names]
+        self._destroy(self._random.choice(racks))
 
     def two_lost_disks(self) -> None:
-        """Only for four working disks or more, and no slices."""
-        self._destroy(self._random.sample(self._site.members(), 2))
+        """Or only one, where the run has no third copies."""
+        members = self._site.members()
+        has_three = len(members) >= 4 and self._site.layout.weights_every == "checkpoint"
+        self._destroy(self._random.sample(members, 1 + has_three))
 
     def long_split(self) -> None:
         """A cut outlasts `--evict-after`. Either side may go on, or none, and a side may lack the witness."""

@@ -20,6 +20,7 @@ class Layout:
     evict_after: int | str | None = None  # Likewise.
     weights_every: str | None = None  # Likewise.
     spares: int | None = None  # Likewise.
+    racks: str | None = None  # Likewise.
     sharings: ClassVar[tuple[str, ...]] = ("by-source", "by-source", "by-target")
 
     def options(self) -> list[str]:

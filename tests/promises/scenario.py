@@ -72,7 +72,7 @@ SPARING = (Layout(4, 1, evict_after=3, weights_every="8checkpoints", spares=1), 
 MOVING = (Layout(4, 1, shares="auto", evict_after=6, weights_every="8checkpoints"), Layout(5, 2))
 ON_THE_MOVE = (*("fault_in_a_move",) * 3, "fault_in_a_return")
 COMINGS = ("eviction", "replacement", "witness_outage", "all_disks_old", "restart_without_the_evicted")
-CHURN = (*COMINGS, "fault_in_an_eviction", "fault_in_a_return", "next_disk", "lost_half")
+CHURN = (*COMINGS, "fault_in_an_eviction", "fault_in_a_return", "next_disk", "lost_rack", "two_lost_disks")
 CHURN += (
     "fault_without_the_witness",
     "old_witness",
@@ -101,10 +101,11 @@ def drawn_churn(seed: int) -> Scenario:
     first = Layout(machines + choose([0, 0, 1, 3]), choose([1, 2]), evict_after=6, spares=spares)
     first = replace(first, routing=choose(["auto", "routed"]), sharing=choose(["auto", "by-block"]))
     first = replace(first, shares=choose(["auto", "equal"]), weights_every=saving)
+    if machines >= 6 and choose([False, True]):
+        first = replace(first, racks=",".join("abc"[machine % 3] for machine in range(machines)))
     last = replace(first, processes=machines + choose([0, 2]), spares=0)
-    faults = CHURN + ("two_lost_disks",) * (saving == "checkpoint" and machines - spares >= 4)
     every = choose(["1.5", "6", "6", "30"])
-    return Scenario(machines, first, last, faults, faults, model, checkpoint_every=every, has_witnesses=True)
+    return Scenario(machines, first, last, CHURN, CHURN, model, checkpoint_every=every, has_witnesses=True)
 
 
 SCENARIOS = {
