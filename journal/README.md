@@ -137,7 +137,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [committing-a-checkpoint](committing-a-checkpoint.md) | Background tasks commit a checkpoint with two barriers and a mark. | |
 | [final-save](final-save.md) | Automatic checkpoints go by their measured cost, and an unfinished one gives way to the final save. | |
 | [where-copies-lie](where-copies-lie.md) | A part's copy lies about half the list of machines away. | |
-| [shards](shards.md) | A stored table of shards lets an eviction or a move send only what must move, and up to four disks share that sending. | |
+| [shards](shards.md) | A stored table of shards lets an eviction or a move send only what must move, and up to four disks share that sending. | In part: [live-moves](live-moves.md) |
 | [failed-reads-of-checkpoints](failed-reads-of-checkpoints.md) | A failed read is no damage, and takes no saved step back. | |
 | [saving-spikes](saving-spikes.md) | Most checkpoints log spikes in place of learned weights, and a recovery replays them. | In part: [weights-in-slices](weights-in-slices.md) |
 | [weights-in-slices](weights-in-slices.md) | Each checkpoint stores a few slices of the learned weights. | In part: [slices-on-a-slow-network](slices-on-a-slow-network.md) |

@@ -31,3 +31,32 @@ A move writes and removes nothing of its own. The next epoch uses it only if all
 
 - **Memory.** In step 3 a rank has its engine and its weights again: 1.4 times the plan's peak for the target. So a move is live only if that fits into 90% of each machine's memory, and otherwise it replays as before.
 - **A change of workers** on one of several machines is a move in which nothing leaves. Only that rank builds, and none replays.
+
+## The judge
+
+A move by the quick rule, after 15 s, now follows only the clear differences. Machines whose cost is nearer to the middle one's than half of the slowest one's excess, and within 50% of it, get equal shares. Before that, one run gave seven equal machines 0.86 to 1.57.
+The judge counts a live move's pause as its cost, and takes the time of sending from what is left of the run.
+
+## What was measured
+
+`bench/shares/faults.py` ran `areas.py 8 --scale 0.03 --learning` on eight machines with 210 MB of weights each. Other work loaded the 32 cores two to six times over, and that load changed the pace by more than any move. Each row is one run.
+
+| Case | Program | Sending beside the run | An interval meanwhile: median, slowest 1% | The run stood for |
+| --- | --- | ---: | --- | ---: |
+| One machine without vector instructions, 100 MB/s, a load of 100 to 170 | Now | 19 s | 0.19 s, 6.3 s | 32 s |
+| A machine comes back, 12.5 MB/s, a load of about 50 | 0.9.0 | | | 44 s |
+| The same at a load of 90, but it begins with next to no neurons, and a live move brings the rest | A trial | 19 s | 0.08 s, 0.26 s | 38 s, and 18 s for the move |
+
+In the first row the slow machine went down to a share of 0.13, and the digests of record and weights were those of an undisturbed run of 0.9.0. Its first build had taken 48 s, so the pause is presumably the build. The 6.3 s is the longest of about 60 intervals, presumably that of the copy.
+
+**Not shown: that a run with one machine at half speed comes within a fifth of the ideal.** Under this load, stopping a rank for half of the time hardly slows it: in the run that noted it, it computed only 1.2 times as long as the others. None of three such runs moved anything. That needs real machines.
+
+**The waiting newcomer lost,** or at least did not win. It spares the fetching, but a new generation starts new processes, which must build and replay, and the move then builds again. It is in `bench/lost_designs`.
+
+## What is left
+
+- **The pause is a save, a build, and a second save in the new layout.** A block's own rows could be copied from the old engine, and only the pool merged and the arrivals drawn. That would also carry the weights along, page by page, and so end the need for more memory.
+- **Spares and returns still go through the disks.** To take a machine in alive, the ranks must outlive a change of generation, or leave their weights in memory that the launcher holds.
+- **A script's run** stores whole checkpoints, and moves through those.
+- **The copy stops the run for one interval,** and a giver gathers all its weights for it, also those that stay.
+- **A robbed machine can look healthy once it has little to do.** A return is then a trial, and each makes the next wait four times as long.

@@ -35,7 +35,8 @@ EVICT_AFTER_S = 5
 LOOK_S = 0.25
 STEPS_PER_MS = 10
 SLOW_S = (120, 150)  # The pace is taken between these times after the machine has become slow.
-REPORTED = "last_step real_time_factor interval_ms shares rebalancings moving record_digest weights_digest"
+REPORTED = """last_step real_time_factor interval_ms shares balanced_shares rebalancings moving
+              record_digest weights_digest"""
 NOTICES = {"sending_after_s": "sending learned weights", "moved_after_s": "moving neurons"}
 
 Figures = dict[str, Any]

@@ -10,6 +10,6 @@
 - The largest share was counted in tenths. With 9 GB of weights, a disk with less than 25.7 GB free allowed 1.0, so no machine could take a neuron, at the calibration or later. Such machines have had 24 GB; that run's room was not noted.
 - A move was estimated at 110 s, which no rest of that run could repay.
 
-**Fix.** A period ends after 4 s and 20 intervals, a difference must last for 15 s by the clock, and shares are limited in percent.
+**Fix.** A period ends after 4 s and 20 intervals, a difference must last for 15 s by the clock, and shares are limited in percent. [Live moves](../live-moves.md) lower the cost.
 
 **Test.** `Shares.APeriodEndsWithinSecondsHoweverLongAnIntervalTakes`, `Shares.HowLongADifferenceHasLastedGoesByTheClock` and `LargestShare.UsesTheLittleRoomThatManyMachinesNeedForASlowOnesNeurons` in `tests/launch/shares_test.cpp`.
