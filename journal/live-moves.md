@@ -49,7 +49,11 @@ The judge counts a live move's pause as its cost, and takes the time of sending 
 
 In the first row the slow machine went down to a share of 0.13, and the digests of record and weights were those of an undisturbed run of 0.9.0. Its first build had taken 48 s, so the pause is presumably the build. The 6.3 s is the longest of about 60 intervals, presumably that of the copy.
 
-**Not shown: that a run with one machine at half speed comes within a fifth of the ideal.** Under this load, stopping a rank for half of the time hardly slows it: in the run that noted it, it computed only 1.2 times as long as the others. None of three such runs moved anything. That needs real machines.
+**Not shown: that a run with one machine at half speed comes within a fifth of the ideal.** Under this load, stopping a rank for half of the time hardly slows it: in the two runs that noted it, it computed at most 1.2 times as long as the others. Three of four such runs moved nothing, and the fourth took neurons from other machines, with a pause of 13 s. The target needs real machines.
+
+One of those runs made a recovery, with no move before it. Only the first machine's log was kept, which names no cause, and a repeat with all logs had none.
+
+A throwaway build forced one of two machines to change its workers. Neither replayed, and the digests were right.
 
 **The waiting newcomer lost,** or at least did not win. It spares the fetching, but a new generation starts new processes, which must build and replay, and the move then builds again. It is in `bench/lost_designs`.
 
