@@ -64,6 +64,8 @@ Json describe_defined(const sim::NeuronModel& model) {
     if (each.is_initial) all["state"].push_back(each.name);
   }
   all["ports"] = model.equations->ports;
+  all["is_random"] =
+      model.equations->step.reads[model.equations->slot_of(sim::NeuronEquations::neuron_number)];
   return all;
 }
 
@@ -75,6 +77,7 @@ Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
   all["delay"] = synapse.delay;
   all["post_ports"] = synapse.post_ports;
   all["vt_ports"] = synapse.vt_ports;
+  all["target_traces"] = synapse.target_traces;
   all["is_static"] = !synapse.rule;
   all["in_trace"] = Json::array();
   for (std::size_t i = 0; synapse.rule && i < synapse.rule->kept_in_trace.size(); ++i)

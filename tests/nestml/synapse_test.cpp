@@ -117,6 +117,20 @@ TEST(NestmlSynapse, ATargetsBlockReadsItsTraceWithoutThisSpike) {
   EXPECT_EQ(learned.weight, 1.25);
 }
 
+TEST(NestmlSynapse, ATargetsTraceThatDecaysInTheUpdateBlockIsReadAsWrittenOrRefused) {
+  const auto decaying_there = [](const std::string& name, const std::string& equation) {
+    return edited(edited(nestml_text("tagged"), "        " + equation + "\n", ""), "integrate_odes()",
+                  "integrate_odes()\n        " + name + " *= exp(-timestep() / 90 ms)");
+  };
+  const DefinedSynapse synapse = define(edited(decaying_there("y_slow", "y_slow' = -y_slow / tau_slow"),
+                                               "y_slow += 0.5", "y_slow += 0.5\n        w += x * y_slow"));
+  Learned learned = {1};
+  synapse.at_target_spike(learned, {.source_trace = 2, .slow_target_trace = 0.25});
+  EXPECT_EQ(learned.weight, 2.25);
+  EXPECT_THAT([&] { define(decaying_there("y", "y' = -y / tau_y")); },
+              ThrowsMessage<InputError>(HasSubstr("must decay by an equation, y' = -y / tau")));
+}
+
 std::string with_update(const std::string& equations, const std::string& update) {
   std::string text = nestml_text("rewarded");
   const std::size_t first = text.find("        w += eta"), end = text.find("\n    onReceive(rewards)");

@@ -59,6 +59,10 @@ print(cells[0].V_m < -60, 50.0 in nest.GetConnections().w)
             {"neuron_synapse_pairs": [PAIR], "delay_variable": {"pair_synapse": "tau_plus"}},
             "no equation reads",
         ),
+        (
+            {"neuron_synapse_pairs": [PAIR], "strictly_synaptic_vars": {"pair_synapse": ["before", "after"]}},
+            "after of pair_synapse is a trace of the target",
+        ),
         ({"numeric_solver": "forward-Euler"}, "option numeric_solver = 'forward-Euler' is not supported"),
     ],
 )
@@ -105,6 +109,66 @@ nest.Simulate(1)
     assert int(spikes) == pytest.approx(24_901, rel=0.01)  # NEST 3.11's.
     assert others == "1 2 1 0"
     assert "q_sfa and tau_sfa must have the same length" in result.stderr
+
+
+def test_an_entry_that_leaves_a_list_leaves_no_adaptation_behind(tmp_path):
+    text = """import nest
+lists = {"q_stc": [60.0, 9.0], "tau_stc": [8.0, 40.0], "q_sfa": [6.0], "tau_sfa": [25.0]}
+for model in ("gif_psc_exp", "gif_psc_exp_multisynapse", "gif_cond_exp"):
+    nest.ResetKernel()
+    cell = nest.Create(model, params={"I_e": 400.0, **lists})
+    meter = nest.Create("multimeter", params={"interval": 0.1, "record_from": ["I_stc", "E_sfa"]})
+    nest.Connect(meter, cell)
+    nest.Simulate(50)
+    cell.set(lambda_0=0.0, **dict.fromkeys(lists, []))
+    nest.Simulate(5)
+    cell.set(lists)
+    nest.Simulate(5)
+    current, threshold = (list(map(float, meter.events[key])) for key in ("I_stc", "E_sfa"))
+    print(set(current[500:]), set(threshold[500:]), current[499] > 0)
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.stdout, result.stderr) == ("{0.0} {-35.0} True\n" * 3, "")  # As in NEST 3.11.
+
+
+@pytest.mark.parametrize("model", ["aeif_psc_exp", "aeif_psc_alpha"])
+def test_a_second_spike_within_a_step_is_not_dropped_silently(tmp_path, model):
+    text = f"""import nest
+for resolution in (0.1, 1.0):
+    nest.ResetKernel()
+    nest.resolution = resolution
+    spikes = nest.Create("spike_recorder")
+    nest.Connect(nest.Create("{model}", params={{"I_e": 3000.0, "V_reset": -46.0, "b": 0.0}}), spikes)
+    nest.Simulate(20)
+    print(spikes.n_events)
+"""
+    result = run_text(text, folder=tmp_path)
+    assert result.stdout == "41\n"  # NEST 3.11's, at both resolutions.
+    assert result.returncode == 2 and "changes too fast" in result.stderr
+
+
+def test_random_neurons_follow_the_last_seed(tmp_path):
+    text = """import nest
+def trial(first, *later):
+    nest.ResetKernel()
+    nest.rng_seed = first
+    params = {"Delta_V": 1e9, "lambda_0": 100.0, "t_ref": 0.0}  # Chance alone makes them fire.
+    cells, spikes = nest.Create("gif_psc_exp", 3, params), nest.Create("spike_recorder")
+    nest.Connect(cells, cells, {"rule": "fixed_indegree", "indegree": 1}, {"weight": 0.0})
+    nest.Connect(cells, spikes)
+    for seed in later:
+        if seed:
+            nest.rng_seed = seed
+        spikes.n_events, start = 0, nest.biological_time
+        nest.Simulate(100)
+        yield sorted(zip(spikes.events["senders"], (spikes.events["times"] - start).round(1)))
+unseeded, one, two, one_again, _, going_on = trial(7, None, 1, 2, 1, 7, None)
+(built_before,) = trial(7, 2)
+print(one == one_again, built_before == two)
+print(len({str(each) for each in (unseeded, one, two, going_on)}))
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.stdout, result.stderr) == ("True True\n4\n", "")  # As in NEST 3.11.
 
 
 def test_a_written_model_names_them_and_learns_onto_them(tmp_path):

@@ -11,6 +11,7 @@ import numpy as np
 
 from ..interrupts import uninterrupted
 from ..model import Table
+from ..nest_rules.definitions import RNG_SHIFT
 from ..nest_rules.sections import chosen_neurons, multimeter_keys
 from ..toml_text import COMMENT
 from .connect import Connector
@@ -153,8 +154,13 @@ class Description:
 
     def _populations(self) -> list[Table]:
         recorded = self._memo.get("recorded", [self._links("neuron", "spike_recorder")], self._recorded)
+        settings = self._settings
         return [
-            self._memo.get(each, [recorded], partial(_population, each, recorded[each]))
+            self._memo.get(
+                each,
+                [recorded, each.is_random and settings.seeding],
+                partial(_population, each, recorded[each], settings),
+            )
             for each in self._nodes.populations
         ]
 
@@ -208,8 +214,10 @@ def _longest_tau(section: Table, values: TypeValues) -> float:
     return float(max((section["params"] or {}).get(key, 0), values.largest(key)))
 
 
-def _population(neurons: Neurons, recorded: int) -> Table:
-    frozen = neurons.are_frozen(slice(None))
+def _population(neurons: Neurons, recorded: int, settings: Settings) -> Table:
+    frozen, params = neurons.are_frozen(slice(None)), neurons.params()
+    if neurons.is_random and (shift := settings.seeding.neuron_shift(settings.model_seed())):
+        params = params | {RNG_SHIFT: float(shift)}
     return {
         COMMENT: ", ".join(neurons.lines),
         "name": neurons.name,
@@ -218,6 +226,6 @@ def _population(neurons: Neurons, recorded: int) -> Table:
         "model": neurons.model.in_file,
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
         "positions": neurons.layer and neurons.layer.keys,
-        "params": neurons.params() or None,
+        "params": params or None,
         "silent": (True if frozen.all() else frozen) if frozen.any() else None,
     }

@@ -7,6 +7,7 @@ from itertools import compress, count, repeat
 import numpy as np
 
 from ..model import Table
+from ..nest_rules.definitions import RNG_SHIFT
 from ..nest_rules.nodes import node_rules
 from ..toml_text import COMMENT, format_document
 from .model_files import content
@@ -59,6 +60,8 @@ def _patched(old: Table, new: Table, edit: Table) -> Table:
     if not np.array_equal(new["silent"], old["silent"]):
         return new
     before, now, patches = old["params"] or {}, new["params"] or {}, []
+    if (RNG_SHIFT in before) != (RNG_SHIFT in now):
+        return new
     for key in before | now:
         pair = [
             each[key] if key in each else node_rules()[new["model"]].carried[key] for each in (before, now)

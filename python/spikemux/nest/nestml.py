@@ -24,10 +24,10 @@ Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 _IDLE_OPTIONS = {
     *("neuron_parent_class", "neuron_parent_class_include", "nest_version", "nest_path", "templates"),
     *("redirect_build_output", "preserve_expressions", "simplify_expression", "synapse_models"),
-    *("homogeneous_parameters", "strictly_synaptic_vars", "continuous_state_buffering_method"),
+    *("homogeneous_parameters", "continuous_state_buffering_method"),
     *("gsl_adaptive_step_size_controller", "disable_singularity_detection", "use_alternative_M"),
 }
-_CHECKED_OPTIONS = {"neuron_synapse_pairs", "weight_variable", "delay_variable"}
+_CHECKED_OPTIONS = {"neuron_synapse_pairs", "weight_variable", "delay_variable", "strictly_synaptic_vars"}
 _FIXED_OPTIONS = {"solver": "analytic", "numeric_solver": "rk45"}
 
 
@@ -58,6 +58,11 @@ def _check_synapse(name: str, found: Table, ports: Mapping[str, Any], options: M
         if value != found[key]:
             raise UnsupportedError(
                 f"{name} is supported only with {found[key]!r} as its {key}, not {value!r}"
+            )
+    for variable in (options.get("strictly_synaptic_vars") or {}).get(name) or ():
+        if variable in found["target_traces"]:  # NESTML's rule would then read it with the present spike.
+            raise UnsupportedError(
+                f"{variable} of {name} is a trace of the target, which strictly_synaptic_vars may not name"
             )
 
 

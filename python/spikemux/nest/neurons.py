@@ -61,6 +61,7 @@ class Neurons:
         self.values = dict(model.defaults)
         self.ports = Ports(model, size) if list_keys(model) else None
         self.state = state_of(model.in_file)
+        self.is_random = model.rules.definition is not None and model.rules.definition.is_random
         self.frozen_state = FrozenState(size)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}

@@ -25,8 +25,9 @@ class Train:
 class Seeding:
     """From one setting of `rng_seed` to the next, also of the same value."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, step: int = 0) -> None:
         self.seed = seed
+        self.step = step  # The last before it.
         self.rng = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[SALT]))
         self._taken: Counter[str] = Counter()
         self._trains: dict[Hashable, Train] = {}
@@ -34,6 +35,12 @@ class Seeding:
     def train(self, owner: Hashable, step: int) -> Train:
         """The same at each call. Their streams count down, and all others up."""
         return self._trains.setdefault(owner, Train(self.seed, 2**32 - 1 - len(self._trains), step))
+
+    def neuron_shift(self, model_seed: int) -> int:
+        """The rng_shift with which neurons in NESTML get this seed's numbers, from their beginning."""
+        sequence = np.random.SeedSequence(self.seed, spawn_key=[SALT, 1])
+        neurons, steps = (0, 0) if self.seed == model_seed else map(int, sequence.generate_state(2))
+        return neurons % 2**20 << 32 | (steps - self.step) % 2**32  # A double holds it exactly.
 
     def take_streams(self, kind: str, count: int) -> int:
         """Returns the first."""

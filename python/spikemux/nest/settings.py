@@ -120,7 +120,7 @@ class Settings:
         self._delay_limits = limits
         self.values |= checked
         if checked.keys() & {"rng_seed", "rng_type"}:
-            self.seeding = Seeding(self.values["rng_seed"])
+            self.seeding = Seeding(self.values["rng_seed"], self.step)
 
     def _checked(self, key: str, given: Any, is_begun: bool) -> Table:
         if key == "total_num_virtual_procs":

@@ -9,6 +9,8 @@ from ..errors import InputError
 from ..model import Table
 from ..program import call
 
+RNG_SHIFT = "rng_shift"  # The program adds this parameter to a neuron that draws random numbers.
+
 
 def describe_file(file: str, text: str, step_ms: float) -> dict[str, dict[str, Table]]:
     """What the program says of the text's models, by kind and name."""
@@ -44,11 +46,16 @@ class Definition(dict[str, Any]):
         return "weight" in self.description
 
     @property
+    def is_random(self) -> bool:
+        return bool(self.description.get("is_random"))
+
+    @property
     def aliases(self) -> dict[str, str]:
         """A synapse's own names for NEST's weight and delay."""
         own = {self.description.get(key): key for key in ("weight", "delay")}
         return {name: key for name, key in own.items() if name and name != key}
 
     def defaults(self) -> Table:
-        given = self.description["parameters"].items()
+        own = self.description["parameters"].items()
+        given = [(key, value) for key, value in own if not (self.is_random and key == RNG_SHIFT)]
         return {key: value if isinstance(value, bool) else float(value) for key, value in given}

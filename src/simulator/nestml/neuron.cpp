@@ -18,6 +18,8 @@ constexpr std::size_t most_parameters = 500;
 // NESTML's names and defaults. A substep's error stays below the first, plus the second times the variable.
 constexpr NeuronParameter absolute_error = {"gsl_abs_error_tol", 1e-6, Form::positive};
 constexpr NeuronParameter relative_error = {"gsl_rel_error_tol", 1e-6, Form::not_negative};
+/// With this, a script makes the random numbers begin anew.
+constexpr NeuronParameter rng_shift = {"rng_shift", 0, Form::not_negative};
 
 /// With their keys, a copy of a built-in model draws the same values.
 constexpr NeuronParameter keyed[] = {
@@ -77,6 +79,7 @@ class Builder {
       add_parameter(absolute_error, absolute, model_.place);
       add_parameter(relative_error, relative, model_.place);
     }
+    if (const std::optional<Node> shift = step.shift()) add_parameter(rng_shift, *shift, model_.place);
     for (const NeuronParameter& each : {Common::tau_minus, Common::tau_minus_triplet}) {
       if (!defaults_.globals.contains(each.name))
         add_parameter(each, graph_.leaf(Level::parameter), model_.place);

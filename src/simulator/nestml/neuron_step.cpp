@@ -179,9 +179,19 @@ std::optional<Value> NeuronStep::call(const Expression& call) {
   return Value();
 }
 
+/// The shift's lower 32 bits are added to the step, and the next 32 to the neuron's number.
 Node NeuronStep::uniform() {
-  return graph_.apply(Op::uniform, inputs_[Input::step_number], inputs_[Input::neuron_number],
-                      graph_.number(static_cast<double>(draws_++)));
+  if (!shift_) shift_ = graph_.leaf(Level::parameter);
+  const auto high = [&](Node x) {
+    return graph_.apply(Op::floor, graph_.multiply(x, graph_.number(0x1p-32)));
+  };
+  const auto low = [&](Node x) {
+    return graph_.subtract(x, graph_.multiply(high(x), graph_.number(0x1p32)));
+  };
+  const Node shift = graph_.apply(Op::floor, *shift_);
+  const Node step = low(graph_.add(inputs_[Input::step_number], low(shift)));
+  const Node neuron = low(graph_.add(inputs_[Input::neuron_number], low(high(shift))));
+  return graph_.apply(Op::uniform, step, neuron, graph_.number(static_cast<double>(draws_++)));
 }
 
 Value NeuronStep::draw(const Expression& call) {

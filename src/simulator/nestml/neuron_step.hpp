@@ -23,6 +23,8 @@ class NeuronStep {
   /// The variables at the step's start.
   const Scope& before() const { return before_; }
   Node spikes() const;
+  /// If it draws random numbers, the leaf of the parameter that shifts them: see uniform().
+  std::optional<Node> shift() const { return shift_; }
 
  private:
   enum class Phase { update, receive, condition, over };
@@ -52,6 +54,7 @@ class NeuronStep {
   Phase phase_ = Phase::update;
   std::optional<std::pair<std::string, Node>> arriving_;  ///< The port and the weight of get_weight().
   std::size_t draws_ = 0;
+  std::optional<Node> shift_;
 };
 
 }  // namespace spikemux::sim::nestml

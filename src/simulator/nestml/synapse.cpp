@@ -345,6 +345,12 @@ class Rule final : public RuleDefinition {
       take_place(paired_ ? unpaired_ : paired_, each, "a source may have two traces");
     }
     for (const Trace& each : of_target_) {
+      // In NESTML, the source would see it with a spike of the same step, unlike AtSourceSpike::target_trace.
+      if (is_read(each, at_source_) && each.variable.is_set_in_update)
+        refuse(each.variable.place,
+               "a trace of the target that the source's block reads must decay by an equation, "
+               "{0}' = -{0} / tau, and not in the update block",
+               each.variable.name);
       if (is_read(each, at_source_))
         take_place(read_at_source_, each, "at a source's spike, one trace of the target can be read");
       if (!is_read(each, at_target_)) continue;

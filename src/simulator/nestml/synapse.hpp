@@ -12,7 +12,8 @@ struct SynapseDescription {
   std::string weight;                          ///< The variable's name.
   double default_weight = 1;
   std::vector<std::string> post_ports;
-  std::vector<std::string> vt_ports;  ///< That of a modulator.
+  std::vector<std::string> vt_ports;       ///< That of a modulator.
+  std::vector<std::string> target_traces;  ///< Those that NESTML moves into the neuron.
   /// The parameters that no equation reads, with their defaults. One of them may stand for the delay.
   std::vector<std::pair<std::string, double>> unread;
   std::string delay;  ///< That one, if the model says so.

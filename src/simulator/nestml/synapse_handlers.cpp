@@ -291,6 +291,7 @@ class Builder {
           refuse(place, "the update block may only let '{0}' decay, as in {0} *= exp(-timestep() / tau)",
                  each.name);
         each.decay = of_parameters(graph_.subtract(zero, sum->begin()->first), place);
+        each.is_set_in_update = true;
       }
     }
     elapsed_.reset();
@@ -317,8 +318,9 @@ class Builder {
     for (SynapseVariable& each : made_.variables) {
       const std::optional<equations::Affine> form = as_affine(graph_, each.at_target, {&each.leaf, 1});
       const bool is_trace =
-          each.decay != zero && each.at_source == each.leaf && form &&
+          each.decay != zero && !each.is_set_in_update && each.at_source == each.leaf && form &&
           std::max(graph_[form->rest].level, graph_[form->factor_of(each.leaf)].level) <= Level::parameter;
+      if (is_trace && each.at_target != each.leaf) made_.description.target_traces.push_back(each.name);
       const auto changes_it = [&](const Statement& statement) {
         return statement.kind == Statement::Kind::assignment && statement.target.name == each.name;
       };

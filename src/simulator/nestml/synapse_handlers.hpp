@@ -23,6 +23,8 @@ struct SynapseVariable {
   Node at_source = zero;
   Node at_target = zero;
   Node at_modulator = zero;
+  /// The update block assigns it. NESTML then keeps it in the synapse, even if only the target changes it.
+  bool is_set_in_update = false;
 };
 
 struct Invariant {
