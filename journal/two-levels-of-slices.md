@@ -51,6 +51,5 @@ Both ran at the same time, once, on a machine with a load of 60 to 180 on 32 cor
 ## What is left
 
 - The brief checkpoint still crosses the slowest path in every save, and the simulation waits once 30 s are unsaved. At 14 MB/s its 210 MB take 15 s, and leave the links little. Most of it is pending input, at 9 bytes a sum. It has since [shrunk to 17 MB](brief-input.md).
-- In an eviction, the survivors could replay their own neurons from fresh links, and only the adopted ones from sent links. That needs a `Past` for some targets. It would let evicting runs send rarely too, and is the first half of two generations.
 - A stop could store all slices afresh, so that a move of shards needs no replay.
-- `--weights-every MS` still writes bases. Bugs 614, 615, 700 and 985 are open.
+- [Shortcuts](shortcuts.md) have since brought fresh links to evictions and tight disks.
