@@ -393,3 +393,46 @@ def test_options_that_allow_no_later_connect(option, message, tmp_path):
     nest.Simulate(1)
     with pytest.raises(spikemux.UnsupportedError, match=message):
         nest.Connect(neurons, neurons)
+
+
+@pytest.mark.parametrize("begin_ms", [0, 10])
+@pytest.mark.parametrize("is_set_later", [False, True])
+@pytest.mark.parametrize("removed", [2, 12])
+def test_pairs_that_are_joined_again_get_their_own_parameters(removed, is_set_later, begin_ms):
+    """The removed connections have the same synapse type, and must not count among a pair's."""
+
+    def weights(makes_detour):
+        neurons, rates = firing(12), np.linspace(0.01, 0.2, 144).reshape(12, 12)
+        nest.Connect(neurons, neurons)
+        nest.Simulate(begin_ms)
+
+        def connect(first, end, factor):
+            own = {} if is_set_later else {"lambda": factor * rates[:, first:end]}
+            nest.Connect(neurons[first:end], neurons, syn_spec=LEARNING | own)
+
+        if makes_detour:
+            connect(0, 12, 0.5)
+            nest.Disconnect(nest.GetConnections(neurons[:removed], synapse_model="stdp_synapse"))
+        elif removed < 12:
+            connect(removed, 12, 0.5)
+        connect(0, removed, 1)
+        nest.Simulate(20)
+        if is_set_later:
+            found = nest.GetConnections(neurons[:2], synapse_model="stdp_synapse")
+            found.set({"lambda": rates[np.array(found.target) - 1, np.array(found.source) - 1]})
+            nest.GetConnections(neurons[1:4], neurons[:5], "stdp_synapse").alpha = 2.0
+        nest.Simulate(60)
+        found = nest.GetConnections(synapse_model="stdp_synapse")
+        return sorted(
+            zip(*found.get(["source", "target", "lambda", "alpha", "weight"]).values(), strict=True)
+        )
+
+    np.testing.assert_allclose(weights(True), weights(False), rtol=1e-6)
+
+
+def test_a_volume_transmitter_keeps_its_connections_as_in_nest():
+    neurons, transmitter = firing(), nest.Create("volume_transmitter")
+    nest.Connect(neurons, transmitter)
+    with pytest.raises(spikemux.UnsupportedError, match="Disconnect of a volume_transmitter"):
+        nest.Disconnect(nest.GetConnections(neurons, transmitter))
+    assert nest.num_connections == 4

@@ -100,7 +100,7 @@ def _cuts(kernel: Kernel, synapse: NestModel, keys: NDArray[Any]) -> Iterator[tu
 
 def _require_neurons(kernel: Kernel, sources: Ids, targets: Ids) -> None:
     for creation, _ in kernel.nodes.split(kernel.nodes.present(np.concatenate([sources, targets]))):
-        if creation.model.rules.role != "neuron":
+        if creation.model.rules.role != "neuron" or creation.model.original == "volume_transmitter":
             raise unsupported(f"Disconnect of a {creation.model.name}; NEST removes no device's connection")
 
 

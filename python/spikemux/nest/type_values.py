@@ -16,6 +16,7 @@ from .errors import script_line, unsupported
 from .links import Link, pair_keys
 from .nodes import Ids
 from .parameter_sets import Params, may_be_individual
+from .removals import Removals, are_left
 from .value_sections import Section, turns_of
 
 if TYPE_CHECKING:
@@ -45,10 +46,13 @@ class State:
 class TypeValues:
     """What holds for all its synapses goes into the type. Only the rest needs sections, which are slower."""
 
-    def __init__(self, name: str, parts: list[Part], params: Params, is_crowd: bool) -> None:
+    def __init__(
+        self, name: str, parts: list[Part], params: Params, is_crowd: bool, removals: Removals
+    ) -> None:
         self.parts = parts
         self.state = State(dict(params))
         self._name = name
+        self._removals = removals
         self._rules = parts[0].link.rules
         self._turns: WeakKeyDictionary[Link, dict[int, NDArray[Any]]] = WeakKeyDictionary()
         self._told: set[Section] = set()  # The program may have these, so they cannot grow.
@@ -134,10 +138,15 @@ class TypeValues:
             if rows is None:
                 rows = np.arange(len(listed.sources))[part.rows]
                 rows = rows[np.isin(listed.sources[rows], ends[0]) & np.isin(listed.targets[rows], ends[1])]
+                rows = np.asarray(rows[self._are_left(listed, each.link, rows)])
             if len(rows) > 0:
                 turns = self._turns_in(listing, each.part, each.link)[rows]
                 values = {key: np.array(np.broadcast_to(each.value, len(rows)), float)}
                 yield Section(*head, listed.sources[rows], listed.targets[rows], turns, values)
+
+    def _are_left(self, listed: Link, link: Link, rows: Any) -> NDArray[Any]:
+        """Removed connections take no turn, and a later link may have joined their pairs again."""
+        return are_left(self._removals.of(link), listed.sources[rows], listed.targets[rows])
 
     def _ends(self, part: int) -> tuple[Ids, Ids]:
         own = self.parts[part]
@@ -170,7 +179,8 @@ class TypeValues:
             pairs = []
             for each in [*earlier, replace(self.parts[part], link=link)]:
                 listed = listing.listed(each.link)
-                pairs.append(pair_keys(listed.sources[each.rows], listed.targets[each.rows]))
+                keys = pair_keys(listed.sources[each.rows], listed.targets[each.rows])
+                pairs.append(np.where(self._are_left(listed, each.link, each.rows), keys, -1))
             turns = known[part] = np.zeros(len(listed.sources), np.int32)
             turns[self.parts[part].rows] = turns_of(np.concatenate(pairs))[sum(map(len, pairs[:-1])) :]
         return known[part]
@@ -182,11 +192,13 @@ class TypeValues:
         odd: dict[str, dict[int, float | None]] = {}
         for receptor in dict.fromkeys(part.receptor or None for part in self.parts):
             own = [part for part in self.parts if (part.receptor or None) == receptor]
-            sources = np.concatenate([part.link.sources[part.rows] for part in own])
-            targets = np.concatenate([part.link.targets[part.rows] for part in own])
+            left = np.concatenate([self._are_left(part.link, part.link, part.rows) for part in own])
+            sources = np.concatenate([part.link.sources[part.rows] for part in own])[left]
+            targets = np.concatenate([part.link.targets[part.rows] for part in own])[left]
             head = self._name, line, receptor, sources, targets, turns_of(pair_keys(sources, targets))
             columns = {
-                key: np.concatenate([each.link.column(key)[each.rows] for each in own]) for key in params
+                key: np.concatenate([each.link.column(key)[each.rows] for each in own])[left]
+                for key in params
             }
             columns = {
                 key: each.astype(float) for key, each in columns.items() if np.any(each != params[key])

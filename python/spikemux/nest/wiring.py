@@ -88,7 +88,9 @@ class Wiring:
         }
         self.parts = self.parts | {name: self.parts.get(name, []) + parts for name, parts in added.items()}
         self.values = self.values | {
-            name: TypeValues(name, parts, self._kinds[name].params, self._kinds[name].is_crowd)
+            name: TypeValues(
+                name, parts, self._kinds[name].params, self._kinds[name].is_crowd, self._removals
+            )
             for name, parts in added.items()
         }
         self.links = self.links + links
