@@ -78,6 +78,7 @@ Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
   all["post_ports"] = synapse.post_ports;
   all["vt_ports"] = synapse.vt_ports;
   all["target_traces"] = synapse.target_traces;
+  all["clocks"] = synapse.clocks;
   all["is_static"] = !synapse.rule;
   all["in_trace"] = Json::array();
   for (std::size_t i = 0; synapse.rule && i < synapse.rule->kept_in_trace.size(); ++i)

@@ -202,6 +202,7 @@ np.testing.assert_allclose(*np.split(np.array(nest.GetConnections(cells, cells).
 share = 0.3 + 0.7 * 0.1 * np.exp(-9 / 40)
 left = (1 + (pools - 1) * np.exp(-9 / 90)) * (1 - share)
 np.testing.assert_allclose(nest.GetConnections(parrot).pool, left)
+np.testing.assert_allclose(nest.GetConnections(parrot).last, 9.0)
 nest.GetConnections(cells[0], cells).set({{"lambda": 0.0}})
 """
     result = run_text(IMPORTS + text, folder=tmp_path)

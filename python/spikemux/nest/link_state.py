@@ -29,8 +29,14 @@ _BUILT_IN: dict[str, dict[str, Reading]] = {
 }
 
 
-def state_from_trace(rules: SynapseRules) -> dict[str, Reading]:
+def clocks_of(rules: SynapseRules) -> list[str]:
+    """The variables of short-term plasticity in NESTML that hold the time of the last spike."""
+    return list(rules.values.definition.description["clocks"]) if rules.values.definition else []
+
+
+def state_from_trace(rules: SynapseRules, step_ms: float) -> dict[str, Reading]:
     if rules.values.definition is None:
         return _BUILT_IN.get(rules.model, {})
     members: list[Reading] = [itemgetter(member) for member in ("first", "second", "third")]
-    return dict(zip(rules.values.definition.description["in_trace"], members, strict=False))
+    readings = dict(zip(rules.values.definition.description["in_trace"], members, strict=False))
+    return readings | dict.fromkeys(clocks_of(rules), lambda trace: trace["last_step"] * step_ms)

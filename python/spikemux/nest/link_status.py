@@ -42,7 +42,7 @@ def keys_of(kernel: Kernel, link: Link) -> set[str]:
 
 def _readings(kernel: Kernel, link: Link) -> dict[str, Reading]:
     """For the keys of its state that the program can be asked for."""
-    return state_from_trace(link.rules) if _is_in_run(kernel, link) else {}
+    return state_from_trace(link.rules, kernel.settings.file_ms(1)) if _is_in_run(kernel, link) else {}
 
 
 def _is_in_run(kernel: Kernel, link: Link) -> bool:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from .description import Description
 from .errors import partly_done_if, unsupported
+from .link_state import clocks_of
 from .links import Link
 from .listing import Listing
 from .nodes import Ids
@@ -29,7 +30,7 @@ class LiveParameters:
 
     @staticmethod
     def can_set(link: Link, key: str) -> bool:
-        return key in own_keys(link.rules) and key not in link.rules.state
+        return key in own_keys(link.rules) and key not in (*link.rules.state, *clocks_of(link.rules))
 
     def get(self, link: Link, rows: NDArray[Any], key: str) -> NDArray[Any]:
         values = np.empty(len(rows))

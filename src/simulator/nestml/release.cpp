@@ -47,7 +47,7 @@ class Release final : public RuleDefinition {
     for (const SynapseVariable& each : std::span(all_.variables).subspan(1)) {
       const auto initial = std::ranges::find(all_.parameter_leaves, each.initial);
       const auto position = static_cast<std::size_t>(initial - all_.parameter_leaves.begin());
-      const bool is_clock = each.at_source == all_.time && each.decay == zero && each.drive == zero;
+      const bool is_clock = all_.is_clock(each);
       if (initial == all_.parameter_leaves.end())
         refuse(each.place, "short-term plasticity needs a variable of the state in place of a convolution");
       if (graph.depends_on(each.at_source, {&weight, 1}))

@@ -14,6 +14,7 @@ struct SynapseDescription {
   std::vector<std::string> post_ports;
   std::vector<std::string> vt_ports;       ///< That of a modulator.
   std::vector<std::string> target_traces;  ///< Those that NESTML moves into the neuron.
+  std::vector<std::string> clocks;         ///< The variables that hold the time of the source's last spike.
   /// The parameters that no equation reads, with their defaults. One of them may stand for the delay.
   std::vector<std::pair<std::string, double>> unread;
   std::string delay;  ///< That one, if the model says so.

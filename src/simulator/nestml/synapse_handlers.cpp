@@ -64,6 +64,9 @@ class Builder {
                                                                                      : variable.at_target;
       after = graph_.add(variable.leaf, convolution.jump);
     }
+    for (const SynapseVariable& each : made_.variables) {
+      if (made_.is_clock(each)) made_.description.clocks.push_back(each.name);
+    }
     set_unread_aside();
   }
 

@@ -41,6 +41,10 @@ struct Drift {
 };
 
 struct SynapseHandlers {
+  bool is_clock(const SynapseVariable& variable) const {
+    return variable.at_source == time && variable.decay == zero && variable.drive == zero;
+  }
+
   /// The graph with numbers in place of the parameters. Refuses values that break a condition.
   class WithNumbers;
 
