@@ -60,7 +60,10 @@ def test_a_call_gives_nests_value_or_nests_error(call):
         ("a[np.ma.masked_equal([0, 1], 1)]", "masked"),
         ("a.set(I_e=sum(nest.random.uniform() for _ in range(1200)))", "nested so deeply"),
         ("p = nest.random.uniform(); for _ in range(20): p = p + p; 0", "more than 1,000,000 characters"),
-        ("nest.Connect(a, a); nest.Connect(a, a); nest.GetConnections()[0].disconnect()", "only some"),
+        (
+            "nest.Connect(a, a); nest.Connect(a, a); c = nest.GetConnections(); c.source; c[0].disconnect()",
+            "only some",
+        ),
         ("nest.ResetKernel(); nest.set(resolution=0.0625, tics_per_ms=1024)", "tics_per_ms"),
         ("nest.NESTErrors.BadDelay", "BadDelay"),
         ("a.set(clear=True)", "setting clear"),

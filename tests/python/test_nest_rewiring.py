@@ -436,3 +436,17 @@ def test_a_volume_transmitter_keeps_its_connections_as_in_nest():
     with pytest.raises(spikemux.UnsupportedError, match="Disconnect of a volume_transmitter"):
         nest.Disconnect(nest.GetConnections(neurons, transmitter))
     assert nest.num_connections == 4
+
+
+def test_connections_go_by_their_position_only_if_nest_agrees_on_it():
+    """Before a Simulate, NEST 3.11 lists them as they were made, and 3.10 by source."""
+    firing()
+    nest.Connect(np.array([4, 1, 3]), np.array([1, 2, 2]), "one_to_one")
+    found = nest.GetConnections()
+    with pytest.raises(spikemux.UnsupportedError, match="by their position"):
+        found[0].disconnect()
+    assert nest.num_connections == 3
+    found[found.source.index(4)].disconnect()
+    assert nest.GetConnections().source == [1, 3]
+    nest.GetConnections()[:].disconnect()
+    assert nest.num_connections == 0

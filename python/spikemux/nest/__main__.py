@@ -61,7 +61,7 @@ def parse_arguments() -> tuple[Options, list[str]]:
     parser.add_argument(
         "--any-connection-order",
         action="store_true",
-        help="let the script set connections by position where NEST has no one order",
+        help="let the script pick connections by position where NEST has no one order",
     )
     parser.add_argument(
         "--subprocesses",

@@ -136,7 +136,7 @@ class Found:
         return values
 
     def require_known(self, positions: NDArray[Any], labels: NDArray[Any]) -> None:
-        """Before these positions get values, which are equal where their labels are."""
+        """Before these positions go or get values, which are equal where their labels are."""
         if self.kernel.options.accepts_any_order or self.is_read[positions].all():
             return
         groups, order = self.order.groups, np.argsort(positions)
@@ -146,9 +146,9 @@ class Found:
         is_mixed = np.isin(own, own[1:][(np.diff(own) == 0) & (np.diff(labels[order]) != 0)])
         if ((is_partial | is_mixed) & ~self.is_read[positions[order]]).any():
             raise unsupported(
-                "setting these connections by their position, since their order differs between NEST 3.10 "
-                "and 3.11, or with NEST's threads or build. Make the values from the `source` and `target` "
-                "of this same collection, or give them to Connect. If any order will do, as for random "
+                "removing or setting these connections by their position, since their order differs between "
+                "NEST 3.10 and 3.11, or with NEST's threads or build. Go by the `source` and `target` of "
+                "this same collection, or give the values to Connect. If any order will do, as for random "
                 "values, use the option --any-connection-order"
             )
 
@@ -263,6 +263,8 @@ class SynapseCollection:
             return
         if any(self._have_gone()):
             raise unsupported("Disconnect of connections that were removed already")
+        if self._chosen is not None:
+            self._found.require_known(self._positions, np.zeros(len(self)))
         disconnect.remove_pairs(self._kernel, [(link.synapse, *ends) for link, ends in self._ends()])
 
     def _ends(self) -> Iterator[tuple[Link, tuple[Ids, Ids]]]:
