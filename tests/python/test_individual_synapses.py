@@ -228,6 +228,19 @@ def test_blocks_and_whole_types_are_set_without_a_list_and_one_value_makes_a_typ
     assert sent() == ([["U"], None], 2)
 
 
+def test_a_list_gives_each_connect_between_the_same_neurons_its_own_value():
+    start()
+    parrot, neuron = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp")
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [11.0, 15.0]}), parrot)
+    for delay in (1.0, 2.0, 3.0):
+        nest.Connect(parrot, neuron, syn_spec={"synapse_model": "tsodyks2_synapse", "delay": delay})
+    nest.Simulate(10)
+    synapses = nest.GetConnections(parrot)
+    synapses.U = [delay / 10 for delay in synapses.delay]
+    nest.Simulate(10)
+    assert synapses.u == synapses.U == [0.1, 0.2, 0.3]  # Without facilitation, u is the U that was used.
+
+
 def test_ten_thousand_drawn_values_and_as_many_connects_share_one_type():
     start()
     parrot, neurons = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp", 10_000)

@@ -125,13 +125,13 @@ class TypeValues:
 
     def _sections_for(self, listing: Listing, key: str, settings: list[Setting]) -> Iterator[Section]:
         """The program cannot tell links apart, so a block serves only if it means all synapses within it."""
-        in_blocks, line = {each.part for each in settings if each.rows is None}, script_line()
+        blocks, line = {each.part: each for each in settings if each.rows is None}, script_line()
         for each in settings:
             part, rows = self.parts[each.part], each.rows
             head = self._name, line, part.receptor or None
             ends = each.ends or self._ends(each.part)
             is_single = part.link.rule is None and len(ends[0]) == 1  # Lists can be joined, and blocks not.
-            if rows is None and not is_single and in_blocks.issuperset(self._rivals(each.part, *ends)):
+            if rows is None and not is_single and self._holds_for_all(each, ends, blocks):
                 yield Section(*head, np.unique(ends[0]), np.unique(ends[1]), None, {key: each.value})
                 continue
             listed = listing.listed(each.link)
@@ -147,6 +147,16 @@ class TypeValues:
     def _are_left(self, listed: Link, link: Link, rows: Any) -> NDArray[Any]:
         """Removed connections take no turn, and a later link may have joined their pairs again."""
         return are_left(self._removals.of(link), listed.sources[rows], listed.targets[rows])
+
+    def _holds_for_all(self, block: Setting, ends: tuple[Ids, Ids], blocks: dict[int, Setting]) -> bool:
+        """Whether the call gives its value also to all that other parts have between these ends."""
+        for rival in self._rivals(block.part, *ends):
+            if (other := blocks.get(rival)) is None or other.value != block.value:
+                return False
+            for own, present, chosen in zip(ends, self._ends(rival), other.ends or (), strict=False):
+                if not np.isin(present[np.isin(present, own)], chosen).all():
+                    return False
+        return True
 
     def _ends(self, part: int) -> tuple[Ids, Ids]:
         own = self.parts[part]
