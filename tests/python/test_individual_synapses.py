@@ -93,6 +93,34 @@ def test_a_branch_can_begin_to_differ_from_an_origin_that_replays_its_weights(tm
     assert reports[0] != digests(spikemux.branch(origin, tmp_path / "same", duration=300, **options))
 
 
+def test_a_silent_type_branches_from_a_brief_checkpoint_with_its_spikes_in_flight(tmp_path):
+    model = network({"stdp_synapse": {}})
+    model.document["synapse_values"] = []
+    model.document["synapse_type"][0] |= {"individual": None, "silent": True}
+    options = {"threads": 1, "progress": False}
+    origin = spikemux.run(model, tmp_path / "origin", checkpoint_every=20, weights_every=1000, **options)
+    branch = spikemux.branch(origin, tmp_path / "branch", duration=400, **options)
+    assert digests(branch)[:2] == digests(spikemux.resume(origin, duration=400, **options))[:2]
+
+
+@pytest.mark.parametrize("rule", ["stdp_synapse", "stdp_triplet_synapse", "vogels_sprekeler_synapse"])
+def test_an_own_kplus_pairs_with_the_spikes_long_before_its_sources_first(rule, tmp_path):
+    def weights_digest(name, keys, sections):
+        model = spikemux.Model(600)
+        model.add_population("E", 2, "iaf_psc_exp", params={"I_e": 900})
+        model.add_population("P", 1, "parrot_neuron")
+        model.add_stimulus("spike_generator", "P", spike_times=[500.0])
+        model.add_synapse_type("own", rule, **keys)
+        model.add_projection("P", "E", "all_to_all", weight=0.5, delay=1.0, synapse_type="own")
+        model.document["synapse_values"] = sections
+        run = spikemux.run(model, tmp_path / name, threads=1, checkpoint_every=100, progress=False)
+        return run.report()["weights_digest"]
+
+    params = {"params": {"Kplus": 2.0}}
+    own = weights_digest("own", {"individual": ["Kplus"]}, [{"synapse_type": "own", **params}])
+    assert own == weights_digest("common", params, [])
+
+
 def test_values_for_all_synapses_equal_those_of_the_type(tmp_path):
     own, common = network(), network()
     own.document["synapse_values"] = [{"synapse_type": rule, "params": each} for rule, each in RULES.items()]

@@ -1,6 +1,10 @@
 #include "simulator/engine/neurons/history_trim.hpp"
 
+#include <algorithm>
+#include <array>
+
 #include "simulator/dynamics/learning/needed_steps.hpp"
+#include "simulator/synapses/individual.hpp"
 
 namespace spikemux::sim {
 
@@ -14,7 +18,12 @@ void trim_history(Network& network, Workers& workers, Step undelivered, SpikeHis
       const std::span<const SourceTrace> traces = store.traces();
       const std::size_t first = traces.size() * worker / parts.size();
       const std::size_t end = traces.size() * (worker + 1) / parts.size();
-      part.add(traces.subspan(first, end - first), kept_horizon(network.model(), store.type()));
+      const std::span<const SourceTrace> own = traces.subspan(first, end - first);
+      const Step horizon = kept_horizon(network.model(), store.type());
+      part.add(own, horizon);
+      // Until a source fires, its trace says nothing of those with which single synapses begin.
+      if (has_own_traces(store.type()) && std::ranges::count(own, 0U, &SourceTrace::last_step) > 0)
+        part.add(std::array{initial_trace(widest(store.type()))}, horizon);
     }
     parts[worker] = std::move(part);
   });

@@ -62,7 +62,8 @@ std::vector<Connection> RedrawnSynapses::learning_onto(SourceId neuron,
   std::size_t next = 0;
   for (const std::size_t i : stored_order(all)) {
     if (next >= learned.size()) throw FormatError("a neuron's stored weights do not fit the model");
-    if (has_fired_[all[i].source]) fired.emplace_back(all[i]).weight = grid_.effective_plastic(learned[next]);
+    if (has_fired_[all[i].source] && !model_.synapse_types[all[i].type].is_silent)
+      fired.emplace_back(all[i]).weight = grid_.effective_plastic(learned[next]);
     next += doubles[all[i].type];
   }
   return fired;
