@@ -160,5 +160,25 @@ TEST(BriefInput, PassesDrawnSynapsesToo) {
             reference_outcome(model));
 }
 
+// A branch has no network of its origin, so it passes the spikes through synapses that it draws again.
+TEST(BriefInput, IsMadeWholeWithoutWhatSilentSynapsesWouldBring) {
+  Model model = model_with("5.0");
+  model.synapse_types[1].is_silent = true;
+  Items whole, brief, made;
+  std::vector<Spike> expected;
+  with_engine(model, [&](Engine& engine) {
+    advance(engine, 0, saved_step);
+    engine.save(whole);
+    engine.replayer()->save_brief(brief);
+    expected = advance(engine, saved_step, model.last_step);
+  });
+  with_engine(model, [&](Engine& engine) {
+    replay_from(whole, engine);
+    engine.replayer()->make_whole(brief, made);
+    engine.load(saved_step, made);
+    EXPECT_EQ(advance(engine, saved_step, model.last_step), expected);
+  });
+}
+
 }  // namespace
 }  // namespace spikemux::sim::test
