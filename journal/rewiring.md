@@ -58,6 +58,8 @@ These are seconds for a call and the `Simulate(1)` after it, on 8 threads. Half 
 | `Connect` of 10 learning synapses for each neuron | 0.07 | 0.49 | 3.2 | 1.4 | 1.4 |
 | `Disconnect` between 100 and 1,000 neurons | 0.06 | 8.0 | 2.4 | 1.1 | 21 |
 
+A loop that prunes 1,000 of 30,000 connections one by one took 19 to 38 s, since each call tried all earlier removals. A link now keeps its removed pairs sorted, and small blocks become pairs. That takes 0.5 s, and NEST 0.03 s.
+
 ## The studies
 
 | Study | Outcome |
@@ -69,5 +71,6 @@ These are seconds for a call and the `Simulate(1)` after it, on 8 threads. Half 
 ## The way on
 
 - A `Connect` takes two builds. If an edit removes nothing and adds only static projections, the first could be left out.
+- Each large removed block is tried for each connection of its projection, so hundreds of them make a build slow.
 - Each round of new plastic connections takes a synapse type, and types are never used again.
 - A run that can grow has no replay. Brief checkpoints for scripts must begin a new anchor at each rewiring, and give `SpikeLog` the grown placement.

@@ -20,7 +20,7 @@ from live_scripts import (  # noqa: F401
 from rewiring_scripts import Script
 from script_commands import run_text
 from script_machines import EVICTING, KILLED, NETWORK, SERVED, Machines, alone
-from spikemux.nest import kernel, server
+from spikemux.nest import kernel, removals, server
 from spikemux.nest.options import Options
 from spikemux.program import call
 
@@ -57,6 +57,15 @@ def firing(size=4, out=None):
 def test_a_random_script_gives_what_nest_gives(seed):
     start(**layout(seed))
     assert_as_in_nest(Script(nest, seed).play(), seed)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_removed_blocks_act_like_their_pairs(seed, tmp_path, monkeypatch):
+    """These scripts' blocks are otherwise small enough to be listed."""
+    monkeypatch.setattr(removals, "LARGEST_LISTED_BLOCK", 0)
+    start(tmp_path, **layout(seed))
+    assert_as_in_nest(Script(nest, seed).play(), seed)
+    assert_equals_reference(last_run(tmp_path).folder)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -28,7 +28,7 @@ def remove_blocks(kernel: Kernel, blocks: Iterable[tuple[Link, tuple[Ids, Ids]]]
     for link, ends in blocks:
         _require_neurons(kernel, *ends)
         is_whole = (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets))
-        cuts.append((link, Cut("all", *ends) if is_whole else Cut("block", *map(kernel.nodes.present, ends))))
+        cuts.append((link, Cut("all", *ends) if is_whole else Cut.between(*map(kernel.nodes.present, ends))))
     _remove(kernel, cuts)
 
 
