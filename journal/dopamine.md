@@ -38,4 +38,5 @@ A script is refused where NEST's visits show in another way: see bugs [1703](bug
 
 - With b near the mean of n, there may be a segment every few ms, and an event walks through all since the last. A bound on the total change would let weights far from their bounds skip them.
 - A script cannot read or set c and n after `Simulate`, a branch cannot scale these weights, and `from_nest` refuses them.
+- A script's change to any other synapse type settles these weights too, where NEST's stay the same. Twenty new `lambda`s of an unrelated `stdp_synapse` in 200 ms moved a weight from 51.517 to 51.524. A later `Connect` with individual parameters is such a change. To settle only the changed type would alter the bits of kept runs.
 - The replay takes one synapse at a time.
