@@ -1,6 +1,7 @@
 """A script that is started again with the same --out prints what an undisturbed one prints."""
 
 import json
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -250,3 +251,147 @@ def test_a_script_may_go_on_with_other_machines(whole, tmp_path, monkeypatch):
     last = start(tmp_path, monkeypatch)
     assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
     assert_equal_runs(tmp_path / "kept/run-1", whole[1] / "run-1")
+
+
+WRITING = """
+import nest, os
+neuron = nest.Create("iaf_psc_exp", params={"I_e": 600.0})
+nest.Connect(neuron, nest.Create("spike_recorder", params={"record_to": "ascii"}))
+with nest.RunManager():
+    for turn in range(4):
+        os.environ["ENDS"] == str(turn) and os.kill(os.getpid(), 9)
+        nest.Run(50)
+"""
+
+
+@pytest.mark.parametrize(
+    "old, new", [("600.0", "700.0"), ("Run(50)", "Run(50 + turn // 2)"), ("with", "nest.Simulate(9)\nwith")]
+)
+def test_a_refused_script_leaves_the_earlier_ones_files(old, new, tmp_path, monkeypatch):
+    def files():
+        return {path: text for path, text in contents(tmp_path).items() if ".dat" in path.name}
+
+    start(tmp_path, monkeypatch, text=WRITING)
+    before = files()
+    assert start(tmp_path, monkeypatch, text=WRITING.replace(old, new)).returncode == 2
+    assert files() == before
+    start(tmp_path, monkeypatch, "1", text=WRITING)
+    assert start(tmp_path, monkeypatch, text=WRITING.replace("Run(50)", "Run(51)")).returncode == 2
+    assert files() == before
+    assert start(tmp_path, monkeypatch, text=WRITING).returncode == 0
+    assert files() == before
+
+
+def test_a_worker_that_outlives_its_script_does_not_keep_that_from_going_on(whole, tmp_path, monkeypatch):
+    forking = """
+    if turn == 1 and os.environ["ENDS"]:
+        if (worker := os.fork()) == 0:
+            time.sleep(100)
+            os.kill(os.getpid(), 9)
+        print(worker, file=sys.stderr, flush=True)
+    trial("""
+    text = LOOP.replace("\n    trial(", forking)
+    quiet = "import os\nfor at in (1, 2): os.dup2(os.open(f'stream-{at}', os.O_WRONLY | os.O_CREAT), at)"
+    start(tmp_path, monkeypatch, "3 kill", text=quiet + text)
+    worker = int((tmp_path / "stream-2").read_text())
+    try:
+        last = start(tmp_path, monkeypatch, text=text)
+    finally:
+        os.kill(worker, signal.SIGKILL)
+    assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
+
+
+def test_a_sigterm_during_the_earlier_answers_starts_no_simulation(tmp_path, monkeypatch):
+    start(tmp_path, monkeypatch, "3 exit")
+    before = contents(tmp_path / "kept")
+    signalling = """
+from spikemux.nest.recollection import Recollection
+def replies(earlier, request, real=Recollection.replies):
+    if not earlier.has_simulated_further and request.is_logged and turn == 3:
+        signal.raise_signal(signal.SIGTERM)
+    return real(earlier, request)
+Recollection.replies = replies
+for turn in"""
+    assert (
+        start(tmp_path, monkeypatch, text=LOOP.replace("for turn in", signalling)).returncode
+        == -signal.SIGTERM
+    )
+    assert contents(tmp_path / "kept") == before
+
+
+SAVING = (
+    NETWORK
+    + """
+import signal
+from spikemux.nest.server import Server
+def ask(server, request, real=Server.ask):
+    if request.verb == 1 and os.environ["ENDS"] == str(turn):
+        os.environ["ENDS"] = ""
+        signal.raise_signal(signal.SIGINT)
+    return real(server, request)
+Server.ask = ask
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    for turn in range(8):
+        os.environ["ENDS"] == f"{turn} exit" and sys.exit()
+        trial()
+except KeyboardInterrupt:
+    print(neurons.V_m)
+    sys.exit(1)
+nest.ResetKernel()
+build()
+trial(7)
+"""
+)
+
+
+def test_a_read_after_a_ctrl_c_does_not_cost_the_earlier_starts_steps(tmp_path, monkeypatch):
+    """It starts anew in run-2, which ends long before run-1."""
+    monkeypatch.setenv("ENDS", "")
+    expected = alone(SAVING, tmp_path)
+    start(tmp_path, monkeypatch, "6 exit", text=SAVING)
+    assert start(tmp_path, monkeypatch, "1", text=SAVING).returncode == 1
+    repetition = contents(tmp_path / "kept/run-2")
+    for _ in range(2):
+        last = start(tmp_path, monkeypatch, text=SAVING)
+        assert (last.returncode, last.stdout) == expected
+        assert contents(tmp_path / "kept/run-2") == repetition != {}
+    assert json.loads((tmp_path / "kept/run-1/report.json").read_text())["first_step"] > 1500
+    assert spikemux.Run(tmp_path / "kept/run-3").status().last_saved_step == 70
+
+
+def test_a_script_that_has_simulated_on_after_a_ctrl_c_goes_on_from_there(tmp_path, monkeypatch):
+    text = SAVING.replace(
+        "    sys.exit(1)", "    for turn in range(turn, 6):\n        trial()\n    sys.exit(1)"
+    )
+    text = text.replace("    print(neurons.V_m)\n", "    neurons.V_m\n")
+    monkeypatch.setenv("ENDS", "")
+    expected = alone(text, tmp_path)
+    assert start(tmp_path, monkeypatch, "1", text=text).returncode == 1
+    last = start(tmp_path, monkeypatch, text=text)
+    assert (last.returncode, last.stdout) == expected
+    assert json.loads((tmp_path / "kept/run-2/report.json").read_text())["first_step"] > 1500
+
+
+def test_a_script_that_dies_before_its_first_request_goes_on(whole, tmp_path, monkeypatch):
+    dying = """
+from spikemux.nest.server import Server
+Server._send = lambda server, _: (server._connect(), os.kill(os.getpid(), 9))
+for turn in"""
+    assert start(tmp_path, monkeypatch, text=LOOP.replace("for turn in", dying)).returncode == -signal.SIGKILL
+    last = start(tmp_path, monkeypatch)
+    assert (last.returncode, last.stderr, last.stdout) == (0, "", whole[0])
+    assert_equal_runs(tmp_path / "kept/run-1", whole[1] / "run-1")
+
+
+def test_a_kept_run_ends_while_a_forked_worker_lives(tmp_path, monkeypatch):
+    text = """
+import multiprocessing, nest, time
+nest.Create("iaf_psc_exp")
+nest.Simulate(10)
+(worker := multiprocessing.get_context("fork").Process(target=time.sleep, args=[100])).start()
+nest.ResetKernel()
+print(worker.is_alive())
+worker.kill()
+"""
+    assert start(tmp_path, monkeypatch, text=text).stdout == "True\n"

@@ -23,6 +23,11 @@ REVIVED = '{ trap : TERM USR1; while "$@" <&1 >&2; [ $? = 137 ]; do sleep 0.1; d
 _sockets: "WeakSet[socket.socket]" = WeakSet()
 
 
+def keep_from_children(own: socket.socket) -> None:
+    """A forked child closes it. Otherwise the program could not see that the script has hung up."""
+    _sockets.add(own)
+
+
 def start_detached(
     arguments: list[PathLike | int],
     messages: IO[bytes] | None = None,
@@ -41,7 +46,7 @@ def start_detached(
         words = [str(copies[each]) if isinstance(each, int) else each for each in arguments]
         own, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         own.settimeout(None)
-        _sockets.add(own)
+        keep_from_children(own)
         with theirs:
             shell = subprocess.Popen(
                 ["/bin/sh", "-c", REVIVED if revives else DETACHED, "sh", program_path(), *words],

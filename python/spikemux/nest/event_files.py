@@ -26,7 +26,9 @@ class EventFiles:
         self._old: dict[Path, int] = {}  # With the size of the old text, once `write` has found it.
         for name, path in zip(names, self._paths, strict=True):
             try:
-                self._claim(path, may_overwrite or earlier.has_written(path), pending)
+                if not may_overwrite:
+                    earlier.make_way(path, pending)
+                self._claim(path, may_overwrite, pending)
                 if not may_overwrite:
                     earlier.note_written(path)
             except FileExistsError:

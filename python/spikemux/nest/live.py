@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from itertools import count
 from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -92,6 +93,9 @@ class LiveRun:
         self._number = 0  # Of its folder.
         self._returns_again = False  # To that folder, since the program has failed before its first answer.
         self._was_lost = False  # The one before, with steps that the next must repeat.
+        self._sound_first: Table | None = None  # The model of the run before, if that could go on.
+        self._is_superseded = False  # That run, by the very next.
+        self._only_repeats = False  # What that run has simulated.
         self._scratch: Scratch | None = None
         self._parting_edit = PartingEdit()
         self._at_exit: Finalize | None = None
@@ -107,6 +111,9 @@ class LiveRun:
             self._first, self._latest, self._slice_steps = document, document, slice_steps
             self._listed_draws = self._settings.listed_draws.table(document["simulation"]["seed"])
         requests, replies = self._send_after_edit(document, state, [advance(last_step)], is_whole=True)
+        if self._only_repeats:
+            self._options.earlier_start.note_run(self._folder, only_repeats=False)
+            self._only_repeats = False
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         arrivals = Arrivals(replies, document["recorder"], earlier)
         pending.enter_context(self._parting_edit.being_sent())
@@ -277,6 +284,7 @@ class LiveRun:
                 if not self._is_in_step:  # It must not go on computing for nobody.
                     self._dismiss()
                 if isinstance(error, Superseded):
+                    self._sound_first, self._is_superseded = None, True
                     continue
                 machines = crew.machines if crew else 1
                 is_last = failures.count(machines) == MOST_RETRIES
@@ -294,6 +302,8 @@ class LiveRun:
                 else:
                     raise
                 failures.append(machines)
+                if not (server and server.was_killed):
+                    self._sound_first = None
                 # To start anew would give up all that the script's earlier starts have simulated.
                 self._returns_again = self._returns_again or bool(server and server.is_returning)
                 self._was_lost = self._settings.step > 0 and not self._returns_again
@@ -338,7 +348,9 @@ class LiveRun:
         model.document["listed_draws"] = self._listed_draws
         self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
         if not (is_child or self._returns_again):
-            self._number = self._options.next_run_number()
+            take = self._options.next_run_number
+            self._number = take() if self._is_superseded else self._past_repetitions(take)
+            self._is_superseded = False
         number, kept = (1, None) if is_child else (self._number, self._options.out)
         self._folder: Path = (kept or scratch.path) / f"run-{number}"
         if self._was_lost:
@@ -347,11 +359,13 @@ class LiveRun:
                 + (f" in {self._folder}" if kept else "")
             )
             self._was_lost = False
-        earlier = None
+        earlier, self._only_repeats = None, False
         if kept and self._options.earlier_start.has_left(self._folder):
-            options = {"slice": self._slice_steps, "timeout": self._options.run_options.get("timeout")}
-            with refusals_at_script_lines(self._model_file):
-                earlier = Recollection(self._folder, self._model_file, options)
+            earlier = self._recollect()
+        elif kept:
+            self._only_repeats = self._first is self._sound_first
+            self._options.earlier_start.note_run(self._folder, self._only_repeats)
+        self._sound_first = self._first
         last_spikes = LastSpikes(nodes.neurons, self._settings.file_ms(1))
         with uninterrupted():
             self.is_kept = kept is not None
@@ -362,12 +376,33 @@ class LiveRun:
             self._server.start()
         return self._server
 
+    def _past_repetitions(self, next_number: Callable[[], int]) -> int:
+        number, out = next_number(), self._options.out
+        while out and self._options.earlier_start.only_repeats(out / f"run-{number}"):
+            number = next_number()
+        return number
+
+    def _recollect(self) -> Recollection:
+        options = {"slice": self._slice_steps, "timeout": self._options.run_options.get("timeout")}
+        try:
+            with refusals_at_script_lines(self._model_file):
+                return Recollection(self._folder, self._model_file, options)
+        except InputError as error:
+            self._options.earlier_start.refusal = error
+            raise
+
     @contextmanager
     def _command(self, number: int, place: Table) -> Iterator[Command]:
         """With a `place`, the script goes on there with the run of its earlier start."""
         assert self._scratch is not None
-        if place and self._options.earlier_start.has_left(self._folder.with_name(f"run-{number + 1}")):
-            raise Superseded
+        earlier_start = self._options.earlier_start
+        if place:
+            following = self._past_repetitions(count(number + 1).__next__)
+            if earlier_start.has_left(self._folder.with_name(f"run-{following}")):
+                raise Superseded
+            if following > number + 1:
+                say(f"the script goes on in {self._folder}, since run-{number + 1} only repeats a part of it")
+        earlier_start.settle_files()
         options = (
             self._options.run_options | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
         )

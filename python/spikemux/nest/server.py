@@ -21,7 +21,7 @@ from ..forks import no_fork
 from ..interrupts import uninterrupted
 from ..model import Table
 from ..program import KEPT_LINES, POLL_S, PathLike, file_for_messages
-from .detached import exit_status_in, has_news, start_detached
+from .detached import exit_status_in, has_news, keep_from_children, start_detached
 from .last_spikes import LastSpikes
 from .messages import ADVANCE, EVENTS, REFUSED, Request, last_step_in, read_state, take_summaries
 from .recollection import Recollection
@@ -54,6 +54,7 @@ class Server:
         self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
         self._command = command
         self._entries = 0
+        self._is_terminated = False
         self._status: int | None = None
         self._control: socket.socket | None = None
         self._stream: socket.socket | None = None
@@ -82,10 +83,16 @@ class Server:
             place |= {"asked_entries": earlier.asked_entries, "script_run": earlier.run_id}
             self.earlier = None
             earlier.close()
+        self._refuse_if_terminated()
         with self._command(place) as command, uninterrupted():
+            self._refuse_if_terminated()  # The command may have waited for other machines.
             self._lines = file_for_messages()
             self._check_start = command.check_start
             self._control, self._group = start_detached([*command.arguments], self._lines, command.held)
+
+    def _refuse_if_terminated(self) -> None:
+        if self._is_terminated:
+            raise RunStopped("a signal has ended the script's simulation")
 
     def ask(self, request: Request) -> Iterator[bytearray]:
         """Gives the replies. Any exception but the InputError of a refusal leaves the server of no use."""
@@ -142,6 +149,7 @@ class Server:
                 packet, descriptors, *_ = socket.recv_fds(self._control, 16, 1)
                 if descriptors:
                     self._stream = socket.socket(fileno=descriptors[0])
+                    keep_from_children(self._stream)
                     self._stream.set_inheritable(False)
                     self._stream.settimeout(None)
                     self._check_start = None
@@ -167,7 +175,8 @@ class Server:
         return os.pread(self._lines.fileno(), end - first, first).decode(errors="replace")
 
     def terminate(self) -> None:
-        """It saves and stops."""
+        """It saves and stops, or does not start."""
+        self._is_terminated = True
         self._signal(signal.SIGTERM)
 
     def kill(self) -> None:

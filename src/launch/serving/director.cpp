@@ -37,6 +37,8 @@ void Director::connect(bool returns) {
   waiting_.reset();
   has_parted_ = false;
   is_returning_ = returns;
+  // A script may die before its first request, and must still find its run.
+  if (!returns && answers_ && file_.end().entries == 0) answers_->cut_at({0, max_step});
   if (!returns) open_log();
   if (client_) client_->connect();
 }
