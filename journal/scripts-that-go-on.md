@@ -17,7 +17,7 @@ All requests pass `Server.ask`, and all answers `Director::answer`. Neither look
 `answers.log` holds only questions and events. `spikemux answers` merges the two files and checks them, so Python needs no checksum and no knowledge of either format.
 
 `LiveRun` is above the seam, and does as it did before. So `ResetKernel`, and a new start for a longer `tau_plus`, lead to the same folders in the same order.
-If a fault had led to a further folder, the first one's answers run out while the next folder exists. The script then starts anew as the fault made it do, but from that folder's answers.
+If a fault had led to a further folder, the first one's answers run out while the next folder exists. The script then starts anew as the fault made it do, but from that folder's answers. A folder that [only repeats](bugs/2043-a-repetition-supersedes-its-run.md) the one before does not count.
 
 A question that is not asked again is skipped, since it changed nothing. A request after the last advance does not bind the script either: one that is interrupted sends the changes that it has made so far, and
 the next start makes more.
