@@ -307,3 +307,16 @@ def test_what_a_frozen_neuron_cannot_do_is_refused():
     nest.Connect(nest.Create("voltmeter"), neurons[1:3])
     with pytest.raises(UnsupportedError, match="multimeter on a frozen neuron"):
         nest.Simulate(10)
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_port_1_of_a_neuron_gets_its_spikes_although_the_connect_begins_with_a_parrot(is_direct):
+    start()
+    source = generator = nest.Create("spike_generator", params={"spike_times": [1.0]})
+    if not is_direct:
+        nest.Connect(generator, source := nest.Create("parrot_neuron"))
+    parrot, neurons = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp_multisynapse", 2)
+    nest.Connect(source, parrot + neurons[0], syn_spec={"receptor_type": [[0], [1]]})
+    nest.Connect(source, neurons[1], syn_spec={"receptor_type": 1})
+    nest.Simulate(8)
+    assert neurons.V_m[0] == neurons.V_m[1] > -70

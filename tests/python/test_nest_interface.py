@@ -134,6 +134,8 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
     "call, named",
     [
         ("nest.Create('noise_generator').set(frozen=True)", "frozen of noise_generator"),
+        ("nest.SetDefaults('poisson_generator', {'frozen': True})", "frozen as a default"),
+        ("nest.CopyModel('iaf_psc_exp', 'cold', {'frozen': True})", "frozen as a default"),
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
         ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
         ("a.set(delta=nest.random.uniform())", "delta of iaf_psc_exp"),

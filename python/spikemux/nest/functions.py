@@ -189,6 +189,8 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
 
 def _set_known_defaults(model: NestModel, params: Table) -> None:
     kernel, values = current(), model.checked(params)
+    if np.any(values.get("frozen", False)):
+        raise unsupported("frozen as a default, which NEST gives to no node")
     for key, value in values.items():
         if isinstance(params[key], Parameter):
             raise unsupported(f"a Parameter as the default of {key}")

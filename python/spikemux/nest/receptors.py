@@ -54,7 +54,10 @@ def check_receptors(link: Link, nodes: Nodes) -> None:
 
 def is_ignored(link: Link, receptor: int | None, nodes: Nodes) -> bool:
     """Whether the link's connections with this receptor_type lead to the port that a parrot ignores."""
-    return receptor == 1 and nodes.creation_of(int(link.targets[0])).model.original == PARROT
+    if receptor != 1:
+        return False
+    target = link.targets[np.argmax(link.receptors == 1)]  # If one of these is a parrot, then all are.
+    return nodes.creation_of(int(target)).model.original == PARROT
 
 
 def note_connected(link: Link, nodes: Nodes) -> None:
