@@ -679,3 +679,26 @@ From a kill to simulating again, with 4 processes of 3 threads, three kills each
 | `cortex_62k` | 3.3 s | 1.2 to 1.6 s | 55 to 80 |
 | `cortex_62k_stdp` | 3.2 s | 4.2 to 6.2 s | about 80 |
 | `cortex_62k_stdp`, again | 3.3 s | 2.3 to 2.7 s | 45 to 60 |
+
+## Spares, returns and the witness
+
+The check knew the promises of 0.7.1. `churn.py` now changes who runs, and `member_checks.py` judges that.
+
+| Question | Answer | What was wrong with the others |
+| --- | --- | --- |
+| How is "the witness names the step" judged? | The check reads the record ten times a second, and at the end of each outage before the run can reach it again. | A mark that comes before the swap shows for a millisecond, unless the witness is away. |
+| Who knows which machines work? | `status`, which must name exactly those that do not save. A separate check demands a fault for each eviction. | The check cannot know which half wins a cut, or which machines a start makes spares. |
+| What may end a command with status 3? | An *upheaval*: a rack, a split, or a second fault in an eviction. The run must then go on by repeated commands alone, from its last saved step. | Predicting each exit needs the layout of the copies. |
+| A start that lacks an evicted machine | It must give up, and print the shorter list. That machine is then started. | An earlier load never started it, and called the run stuck. |
+
+Besides doctored histories, two real violations were planted: disks and witness put back together, and a crash that the checker was not told of. Three checks caught them.
+
+Small models keep no fresh slices, send none in the background, spread no record and seldom move. So the search also used a scratch build with other thresholds:
+`fresh_at_once` 11, `longest_wait_for_slices` 0, a `RecordPolicy` of a few kilobytes, and a move to drawn shares every 12 to 40 intervals. The project has no such switch.
+No history gave a wrong result or lost a step that the manual protects. They found [bug 2000](bugs/2000-a-start-with-spares-blames-them.md).
+
+With that build, three checks objected to what the manual allows. They were left strict, since small runs of the real program hardly get there:
+
+- `readers_answer`, while the first disk is refilled, or while old damage of a long record is still unread. The reader fails with a clear message.
+- `done_stays_behind` in the closing round of a move, which comes before its checkpoint.
+- `waits_are_said` during a move, where the wait is "during setup".
