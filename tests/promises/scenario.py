@@ -124,7 +124,9 @@ SCENARIOS = {
     "balancing": Scenario(4, *BALANCING, MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
     "evicting": Scenario(5, *EVICTING, LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
     "spares": Scenario(4, *SPARING, COMINGS, CHURN, "areas.toml", checkpoint_every="6", has_witnesses=True),
-    "moving": Scenario(4, *MOVING, ON_THE_MOVE, ON_THE_MOVE, checkpoint_every="30", has_witnesses=True),
+    "moving": Scenario(
+        4, *MOVING, ON_THE_MOVE, ON_THE_MOVE, "wide.toml", checkpoint_every="90", has_witnesses=True
+    ),
     "tiles": Scenario(2, *TILED, STALLS, (*JOINED, *UNSETTLING, *STALLS), "tiles.toml", checkpoint_every="6"),
     "replaying": Scenario(
         3, *BRIEF, REPLAYS, (*JOINED, *UNSETTLING, *STALLS, *REPLAYS), checkpoint_every="6"
