@@ -52,15 +52,23 @@ In the first row the slow machine went down to a share of 0.13, and the digests 
 **Not shown: that a run with one machine at half speed comes within a fifth of the ideal.** Under this load, stopping a rank for half of the time hardly slows it: in the two runs that noted it, it computed at most 1.2 times as long as the others. Three of four such runs moved nothing, and the fourth took neurons from other machines, with a pause of 13 s. The target needs real machines.
 
 One of those runs made a recovery, with no move before it. Only the first machine's log was kept, which names no cause, and a repeat with all logs had none.
+A tester later saw the same lines in four of six runs that were slowed by SIGSTOP. Each time the slowed machine's own log named the cause: its stopped processes had died of SIGHUP. That came when the shell that had started them ended, and never while it stayed. So the first recovery was probably of that kind too.
 
 A throwaway build forced one of two machines to change its workers. Neither replayed, and the digests were right.
 
 **The waiting newcomer lost,** or at least did not win. It spares the fetching, but a new generation starts new processes, which must build and replay, and the move then builds again. It is in `bench/lost_designs`.
 
+## What a test of it found
+
+No loss and no wrong result. A throwaway build moved to random shares about every 60 intervals, and forced changes of workers between. About 30 runs on three to five machines made about 700 moves, and each ended with the digests of record, samples and weights of an undisturbed process.
+They had built-in and NESTML learning rules, normalization, schedules, recorders, branches, kept steps, wider sums, Open MPI, slow links, kills, lost disks, pauses, stops, evictions and spares. Some moves were made to last for 11,500 steps.
+With shares of 0.88 to 1.14, the peak memory in a move was 366 to 424 MB, where the rule expects 368 MB for an equal share.
+
 ## What is left
 
 - **The pause is a save, a build, and a second save in the new layout.** A block's own rows could be copied from the old engine, and only the pool merged and the arrivals drawn. That would also carry the weights along, page by page, and so end the need for more memory.
 - **Spares and returns still go through the disks.** To take a machine in alive, the ranks must outlive a change of generation, or leave their weights in memory that the launcher holds.
+- **A network with few shards** is dealt anew at each move. A rank may then both gain and lose, and such a move replays.
 - **A script's run** stores whole checkpoints, and moves through those.
 - **The copy stops the run for one interval,** and a giver gathers all its weights for it, also those that stay.
 - **A robbed machine can look healthy once it has little to do.** A return is then a trial, and each makes the next wait four times as long.
