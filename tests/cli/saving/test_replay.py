@@ -50,12 +50,17 @@ def test_a_lost_disk_and_then_the_next(lab):
     assert 0 < saving(lab)["replayed_steps"] <= 1300
 
 
-@pytest.mark.parametrize(("lost", "replayed"), [(None, 401), ("part1.state", 1001)])
-def test_an_earlier_releases_base_shortens_one_replay_and_is_not_needed(lab, lost, replayed):
+@pytest.mark.parametrize(("fault", "replayed"), [(None, 401), ("lost", 1001), ("damaged", 1001)])
+def test_an_earlier_releases_base_shortens_one_replay_and_is_not_needed(lab, fault, replayed):
     run = shutil.copytree(ROOT / "tests/data/release-0.5.1/brief", lab.path / "run")
     before = weights(lab, "run")
-    if lost:
-        next(run.glob(f"checkpoints/bases/*/{lost}")).unlink()
+    (part,) = run.glob("checkpoints/bases/*/part1.state")
+    if fault == "lost":
+        part.unlink()
+    elif fault == "damaged":
+        stored = bytearray(part.read_bytes())
+        stored[len(stored) // 2] ^= 1
+        part.write_bytes(stored)
     assert weights(lab, "run") == before
     lab.call("resume", "run", "--duration", 200, "--processes", 3, ACCEPT)
     assert saving(lab)["replayed_steps"] == replayed
