@@ -193,6 +193,32 @@ TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSl
   }
 }
 
+TEST_F(Forms, GiveFreshSlicesOnlyTheRoomThatTheSameSaveLeaves) {
+  host.is_sliced = true;
+  for (const Step keep_period : {0, 3000}) {
+    policy.keep_period = keep_period;
+    int saves_with_fresh = 0;
+    for (int room = 170; room < 400; room += 3) {  // in slices without their copies
+      log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+      begin(64 * 100);
+      while (step < 2000) {
+        int free = room - 2 * kept_slices();
+        for (const checkpoint::Link& link : choice->chain().fresh) free -= std::popcount(link.slices);
+        disk.room = std::uint64_t{100'000'000} * free;
+        after(25s);
+        choice->on_saved(3s);
+        if (choice->fresh_slices() == 0) continue;
+        ++saves_with_fresh;
+        // A budget counts all links again as soon as a checkpoint is kept.
+        const int written =
+            2 * std::popcount(choice->chosen_slices()) + std::popcount(choice->fresh_slices());
+        ASSERT_LT(written + (keep_period > 0 ? 2 * slice_count : 0), free) << room << " at step " << step;
+      }
+    }
+    EXPECT_GT(saves_with_fresh, 1000);
+  }
+}
+
 TEST_F(Forms, KeepTheReplayAndTheRoomBoundedWithLinksThatAreSentApart) {
   host.is_sliced = true;
   policy = {.may_evict = true};

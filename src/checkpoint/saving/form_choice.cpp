@@ -201,7 +201,8 @@ void FormChoice::restart_timing(Step step) {
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run,
                                     std::uint64_t brief_bytes) {
-  const Votes votes = vote(step, log, find_room(brief_bytes));
+  const Room room = find_room(brief_bytes);
+  const Votes votes = vote(step, log, room);
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || (log.anchor() > context_.origin_step() && !is_laying());
@@ -228,7 +229,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
           !must_wait && is_sent_apart(width_, votes.copying_time) ? sending_.emplace(stored_) : stored_;
       extended.extend(context_.id_at(step), count_);
     }
-    choose_fresh(step, votes, ends_run);
+    choose_fresh(step, votes, room, ends_run);
     chain_ = stored_;
   }
   unsaved_ = {};
@@ -250,7 +251,7 @@ Step FormChoice::fresh_age(Step step) const {
   return each * max_step > left ? static_cast<Step>(left / each) : max_step;
 }
 
-void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
+void FormChoice::choose_fresh(Step step, const Votes& votes, const Room& room, bool ends_run) {
   keeps_all_fresh_ = may_keep_fresh() && votes.fresh_room.fits_all != 0;
   if (!may_keep_fresh()) return stored_.fresh.clear();
   drop_fresh_links(stored_, sizes_, -votes.fresh_room.free_width);
@@ -258,7 +259,14 @@ void FormChoice::choose_fresh(Step step, const Votes& votes, bool ends_run) {
   FreshLimits limits = given > 0 ? FreshLimits{0, given, given}
                                  : FreshLimits{1.0 * votes.fresh_age, 1.0 * least_width_,
                                                1.0 * std::max(most_owed_width, least_width_)};
-  limits.most_width = std::min<double>(limits.most_width, votes.fresh_room.free_width);
+  // The sent link comes first, also while its copies are still to arrive.
+  const double sent = sending_ ? sizes_.width_of(sending_->links.back().slices) : width_;
+  const double left = (room.for_both_links - sent) / std::max(1e-6, room_of_fresh(1));
+  const std::uint64_t fitting =
+      all_reduce(context_.communicator, Channel::main,
+                 {static_cast<std::uint64_t>(std::clamp<double>(left, 0, slice_count))}, Reduction::min)[0];
+  limits.most_width =
+      std::min({limits.most_width, 1.0 * votes.fresh_room.free_width, static_cast<double>(fitting)});
   if (ends_run || limits.most_width < limits.least_width) return;
   fresh_ = choose_fresh_slices(stored_, sizes_, step, limits);
   if (fresh_ != 0) stored_.add_fresh({context_.id_at(step), fresh_});
@@ -339,10 +347,15 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   const double kept_fresh = room_of_fresh(width_of_fresh(stored_, sizes_));
   // What a disk holds after one is evicted. Of an even number, the opposite one can then take no copies.
   const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
-  const FreshRoom for_fresh = room_for_fresh(spare, growth);
+  // A budget counts all links a second time as soon as a checkpoint is kept.
+  const double for_keeping = policy_.keep_period > 0 ? slice_count + 2 * least_width_ : 0;
+  const FreshRoom for_fresh = room_for_fresh(spare - for_keeping, growth);
+  // Each of the two links holds as much as a brief checkpoint, beside its slices.
+  const double for_both = (free - 2 * shares * static_cast<double>(brief_bytes)) / slice_bytes - for_keeping;
   if (given_count(0) > 0) {
     Room room = room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
     room.for_fresh_links = for_fresh;
+    room.for_both_links = for_both;
     return room;
   }
   // A wide link can wait for one more save, which frees the link that only the older checkpoint needs.
@@ -360,10 +373,13 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
     return static_cast<int>(std::clamp<double>(count, 0, slice_count));
   };
   // Whole checkpoints may become dear, or the record may take their room. So they end while slices still fit.
-  return {in_slices(width), in_slices(std::min(width, unowed)),
+  return {in_slices(width),
+          in_slices(std::min(width, unowed)),
           free >= (3 - kept_wholes_) * whole * slice_bytes &&
               beside_chain_and_whole >= 2 * least_width_ + spare_margin,
-          in_slices(utmost), for_fresh};
+          in_slices(utmost),
+          for_fresh,
+          for_both};
 }
 
 double FormChoice::room_of_fresh(double width) const {

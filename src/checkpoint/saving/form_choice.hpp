@@ -110,6 +110,7 @@ class FormChoice {
     bool for_whole_checkpoints = true;
     int utmost_width = slice_count;  ///< A link has whole slices, so it may be wider than was meant.
     FreshRoom for_fresh_links = {};
+    double for_both_links = 2 * slice_count;  ///< Right now: for one save's sent slices and fresh ones.
   };
 
   Votes vote(Step step, const SpikeLog& log, Room room) const;
@@ -127,7 +128,8 @@ class FormChoice {
   bool may_keep_fresh() const;
   /// The mean age of the slices, in steps, up to which a recovery with all disks is quick.
   Step fresh_age(Step step) const;
-  void choose_fresh(Step step, const Votes& votes, bool ends_run);
+  /// Collective.
+  void choose_fresh(Step step, const Votes& votes, const Room& room, bool ends_run);
   /// `spare` is the room beside the chain, and `growth` what an eviction makes of that.
   FreshRoom room_for_fresh(double spare, double growth) const;
   /// The room that they take, in slices with their copies.
