@@ -38,6 +38,8 @@ Since the difference is exact, no rule needs a case of its own. Short-term plast
 So the copy takes 1.2 s on the slowest path, where it took 15. On one machine with a fast disk nothing is gained, and a save costs about 10 intervals. **The share of saving on real machines was not measured again.**
 By calculation, the pause is 0.3 s on 8 cores, and each process also receives all spikes in flight, which are 3 MB at the target's size.
 
+The second queues can be as large as the first. With 3,000 neurons at 450 Hz, 2,000 learning synapses each and delays up to 100 ms, the peak rose from 603 MB in 0.9.0 to 917 MB (one run each). `plan` counts them.
+
 ## What failed
 
 - The first writer made a list of each neuron's sums, which reads a tile across its rows, a power of two apart. That took more time than passing the spikes. It now compares whole rows.
