@@ -98,6 +98,12 @@ TEST(Shares, AMachineThatStaysSlowShedsWithinAMinuteHoweverDearTheMove) {
   EXPECT_THAT(first_move(1000, 100, seconds), testing::Optional(testing::Le(60 / 8)));
 }
 
+TEST(Shares, ASmallLossOfManyMinutesDoesNotHideANewLargeOne) {
+  const auto seconds = [](int period, int machine) { return machine == 0 ? 3.0 : period <= 100 ? 4.0 : 8.0; };
+  EXPECT_THAT(first_move(10'000, 200, seconds),
+              testing::Optional(testing::AllOf(testing::Gt(100), testing::Le(103))));
+}
+
 /// The target's network on 64 machines, two of them robbed: a period has 4 s, and less than half is
 /// computing.
 std::optional<int> first_move_of_the_target(int periods, double sending_s) {

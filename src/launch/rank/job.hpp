@@ -15,6 +15,8 @@ namespace spikemux::launch {
 
 /// A script that was started again, and has had the stored answers up to that `place`.
 struct ScriptsReturn {
+  ScriptsReturn(ScriptPlace at, std::uint64_t asked) : place(std::move(at)), asked_entries(asked) {}
+
   ScriptPlace place;
   std::uint64_t asked_entries;  ///< One more than were answered, within an advance.
   /// Once the log ends there. It outlives the ranks, since a later cut would take the script's new changes.

@@ -45,6 +45,11 @@ std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<cons
   return evened;
 }
 
+void add(std::span<Capacity> sums, std::span<const Capacity> period) {
+  for (Rank rank = 0; rank < sums.size(); ++rank)
+    sums[rank] = {sums[rank].cost + period[rank].cost, period[rank].largest_share};
+}
+
 double middle_cost(std::span<const Capacity> ranks) {
   std::vector<Capacity> sorted(ranks.begin(), ranks.end());
   std::ranges::sort(sorted, {}, &Capacity::cost);
@@ -153,11 +158,9 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
   const double wall_s = std::max(time_s, std::ranges::max(ranks, {}, &Period::wall_s).wall_s);
   age_s_ += wall_s;
-  lasted_s_ = lost_s_ > 0 ? lasted_s_ + wall_s : 0;
+  if (periods_ > 1) remember({latest, wall_s});  // The first has the machines' warm-up.
   if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
-  for (Rank rank = 0; rank < ranks.size(); ++rank) {
-    sums_[rank] = {sums_[rank].cost + latest[rank].cost, latest[rank].largest_share};
-  }
+  add(sums_, latest);
 
   const auto is_due = [&](const Shares& shares, double lost_so_far_s, double gain_per_period_s, bool lasts) {
     double move_s = 0;
@@ -170,18 +173,43 @@ std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, do
     const bool is_rested = !has_moved_ || age_s_ >= rest_between_moves * move_s;
     return (lost_so_far_s >= move_s || (lasts && is_rested)) && gain_per_period_s > 0 && is_repaid;
   };
+  const double patience = periods_ > periods_on_trial ? 1 : patience_;
   if (lost_s_ > 0) {
-    const double patience = periods_ > periods_on_trial ? 1 : patience_;
     if (Shares better = balance(machines_, sums_, hubs_); is_due(better, lost_s_, gain_s, false))
       return Move{std::move(better), patience};
-    if (lasted_s_ >= lasting_s && lost_s_ >= lasting_loss * lasted_s_) {
-      Shares better = balance(machines_, with_clear_differences(machines_, sums_), hubs_);
-      if (is_due(better, 0, (1 - noise) * time_s - slowest_time(better, latest), true))
-        return Move{std::move(better), patience};
-    }
   }
+  if (auto better = for_lasting_difference();
+      better && is_due(*better, 0, clear_gain_s(*better, latest), true))
+    return Move{std::move(*better), patience};
   if (!is_due(returned, lost_without_return_s_ / patience_, return_gain_s, false)) return {};
   return Move{returned, patience_ * patience_growth};
+}
+
+void MoveJudge::remember(Recent period) {
+  recent_s_ += period.wall_s;
+  recent_.push_back(std::move(period));
+  for (; recent_s_ - recent_.front().wall_s >= lasting_s; recent_.pop_front())
+    recent_s_ -= recent_.front().wall_s;
+}
+
+double MoveJudge::clear_gain_s(const Shares& shares, std::span<const Capacity> ranks) const {
+  return (1 - noise) * slowest_time(present_, ranks) - slowest_time(shares, ranks);
+}
+
+// Only the recent periods count, or a small loss of the minutes before would hide a large new one.
+std::optional<Shares> MoveJudge::for_lasting_difference() const {
+  if (recent_s_ < lasting_s) return {};
+  std::vector<Capacity> sums(present_.size(), {0, 1});
+  for (const Recent& period : recent_) add(sums, period.ranks);
+  Shares better = balance(machines_, with_clear_differences(machines_, sums), hubs_);
+  double gain_s = 0;
+  for (const Recent& period : recent_) {
+    const double own_s = clear_gain_s(better, period.ranks);
+    if (own_s <= 0) return {};
+    gain_s += own_s;
+  }
+  if (gain_s < lasting_loss * recent_s_) return {};
+  return better;
 }
 
 Shares MoveJudge::with_returns(const Shares& fitted) const {

@@ -1,6 +1,7 @@
 // The arithmetic of --shares auto: which shares suit machines of given speeds, and when a move repays itself.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -74,6 +75,16 @@ class MoveJudge {
   std::optional<Move> note(std::span<const Period> ranks, double periods_left);
 
  private:
+  struct Recent {
+    std::vector<Capacity> ranks;
+    double wall_s = 0;
+  };
+
+  void remember(Recent period);
+  /// What `shares` would have gained in a period, beyond its noise.
+  double clear_gain_s(const Shares& shares, std::span<const Capacity> ranks) const;
+  /// Shares that would have gained in each recent period, and much in all.
+  std::optional<Shares> for_lasting_difference() const;
   /// The present shares after a return to each machine that `fitted` gives clearly more.
   Shares with_returns(const Shares& fitted) const;
 
@@ -84,7 +95,8 @@ class MoveJudge {
   bool has_moved_;
   unsigned periods_ = 0;
   double age_s_ = 0;
-  double lasted_s_ = 0;         // since `lost_s_` was last 0
+  std::deque<Recent> recent_;  // the fewest that cover the time for which a clear difference must last
+  double recent_s_ = 0;
   std::vector<Capacity> sums_;  // over the periods since `lost_s_` was last 0
   double lost_s_ = 0;           // beyond what a return would have gained
   double lost_without_return_s_ = 0;
