@@ -25,3 +25,8 @@ Each pytest process now has a folder of its own, which no other looks at.
 | `a_second_crash_during_recovery` | `status` leaves dead ranks out. The test took a short list for the whole one, and waited for ever for a list of that length. | It waits for a whole list before it picks its victim. |
 | `each_machine_of_a_shared_folder_keeps_its_own_options` | It told one worker from two by counting threads, and rank 0 now has one more of its own. | It compares one worker with five. |
 | `TakesUpFreshSlicesBetweenSentOnes` | Its bound of 801 steps forgot that the stops lie 1, 2 and 3 steps behind a save. On one core the third replay took 803 steps in all of 20 tries, and on free cores mostly 603. | The bound is four periods and that offset. |
+
+## A test of 0.10.0
+
+`WithoutOneNoCrashMakesADiskLookOld` hung once, at a load of 150. It waited until the first disk had a mark with the very name of the second's. But a name also says how much of the record that disk holds, which was 40 steps on one and 60 on the other.
+It now waits for a mark of the same step and epoch.

@@ -500,7 +500,14 @@ TEST_F(Witnessed, WithoutOneNoCrashMakesADiskLookOld) {
     before_disk = [&](std::string_view, const Path& path) {
       if (!path.filename().string().starts_with(mark) || path.extension() != ".tmp") return;
       if (path.parent_path().parent_path() != folder(1)) return;
-      const auto is_marked = [&] { return fs::exists(folder(0) / "record" / path.stem()); };
+      // The names differ if one disk has collected more of the record.
+      const std::string own = path.stem();
+      const auto is_same_mark = [&](const std::string& name) {
+        return name.starts_with(mark) && name.ends_with(own.substr(own.find("-recoveries")));
+      };
+      const auto is_marked = [&] {
+        return std::ranges::any_of(make_system_disk()->list(folder(0) / "record"), is_same_mark);
+      };
       while (!is_marked()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
       throw Fault("killed");
     };

@@ -98,7 +98,7 @@ class NestModel:
         """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
         self.check_keys(values)
         for key in self.rules.obstacles(values):
-            if key == "frozen" and may_freeze(self):
+            if key == "frozen" and may_freeze(self.original, self.rules.role):
                 continue
             raise unsupported(f"{key} of {self.name}, other than its default")
         return {

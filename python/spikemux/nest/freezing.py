@@ -2,16 +2,13 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
 from .errors import unsupported
-
-if TYPE_CHECKING:
-    from .catalog import NestModel
 
 # What a frozen generator sends. The others would not go on as if they had been silent for a while.
 SILENCE: dict[str, Table] = {
@@ -21,9 +18,8 @@ SILENCE: dict[str, Table] = {
 }
 
 
-def may_freeze(model: NestModel) -> bool:
-    is_neuron = model.rules.role == "neuron" and model.original != "volume_transmitter"
-    return is_neuron or model.original in SILENCE
+def may_freeze(original: str, role: str) -> bool:
+    return (role == "neuron" and original != "volume_transmitter") or original in SILENCE
 
 
 class FrozenState:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from .description import Description
 from .dopamine import check_new_weights
 from .errors import unsupported
-from .links import Link, pair_keys
+from .links import Link, Part, pair_keys
 from .listing import Listing, Snapshot
 from .live import LiveRun
 from .messages import (
@@ -30,7 +30,6 @@ from .nodes import Ids, Nodes
 from .removals import Removals, are_left
 from .settings import Settings
 from .value_sections import turns_of
-from .wiring import Part
 
 
 @dataclass(eq=False, kw_only=True)

@@ -146,3 +146,12 @@ class Link:
         if isinstance(value, Parameter) and value.law:
             return value.law.extremes()
         return float(np.min(value)), float(np.max(value))
+
+
+@dataclass(frozen=True)
+class Part:
+    """Those of a link's connections that have one kind and one receptor_type."""
+
+    link: Link
+    rows: Any  # Their positions, or a slice of all.
+    receptor: int | None

@@ -19,8 +19,8 @@ from .parameters import Parameter
 from .patience import patient
 from .receptors import is_ignored
 from .removals import Removals, are_left
+from .rule_projections import projection_of
 from .settings import Settings
-from .wiring import projection_of
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -13,15 +13,12 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from .errors import script_line, unsupported
-from .links import Link, pair_keys
+from .links import Link, Part, pair_keys
+from .listing import Listing
 from .nodes import Ids
 from .parameter_sets import Params, may_be_individual
 from .removals import Removals, are_left
 from .value_sections import Section, turns_of
-
-if TYPE_CHECKING:
-    from .listing import Listing
-    from .wiring import Part
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from copy import copy
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,13 +15,12 @@ from .bundles import Bundle, bundles_of
 from .catalog import NestModel
 from .dopamine import check_first_weights
 from .errors import NESTError, unsupported
-from .links import Link
+from .links import Link, Part
 from .nodes import Nodes
-from .pairs import rule_keys
 from .parameter_sets import ParameterSets, Params
-from .pieces import scattered
 from .receptors import is_ignored
 from .removals import Removals
+from .rule_projections import projection_of
 from .settings import Settings
 from .type_values import TypeValues
 
@@ -33,15 +32,6 @@ class Kind(NamedTuple):
     params: Params  # Those that NEST keeps for each connection.
     is_crowd: bool  # Then those are only the first one's.
     is_silent: bool  # Parrots ignore them.
-
-
-@dataclass(frozen=True)
-class Part:
-    """Those of a link's connections that have one kind and one receptor_type."""
-
-    link: Link
-    rows: Any  # Their positions, or a slice of all.
-    receptor: int | None
 
 
 class Wiring:
@@ -179,32 +169,6 @@ class Wiring:
         if link.learns and scaling and scaling.step > 0:
             keys["rescale"] = {"at": self._settings.file_ms(scaling.step), **scaling.ratio.table()}
         return keys
-
-
-def projection_of(link: Link, number: int, nodes: Nodes) -> Table:
-    assert link.rule is not None
-    piece = link.pieces[number]
-    sides = {"source": (piece.sources, link.sources), "target": (piece.targets, link.targets)}
-    ends = {
-        key: scattered(nodes.model_ids(ids))
-        if piece.is_whole and span[1] - span[0] >= len(ids)
-        else _neurons(span, nodes)
-        for key, (span, ids) in sides.items()
-    }
-    values = {key: link.file_value(key, number) for key in ("weight", "delay")}
-    return {
-        COMMENT: link.line,
-        **ends,
-        **rule_keys(link.rule),
-        **values,
-        "draws": piece.draws and piece.draws.table(),
-    }
-
-
-def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:
-    population = nodes.population_of(span[0])
-    is_whole = span == (population.first_id, population.first_id + population.size - 1)
-    return population.name if is_whole else {"first": span[0], "last": span[1]}
 
 
 def _transmitter_keys(link: Link) -> Table:
