@@ -44,6 +44,7 @@ CMake puts `models/nestml` into the program, and the document gets the text as i
 - **Lists** are numbered parameters, of which there are four. Vectors and loops in the interpreter would have been more code, and NEST's lists have no fixed length either.
 - **`aeif_psc`** is reset within the step, which NESTML cannot say. All rates are multiplied by a `pace` that is 0 past the peak. A second `integrate_odes()` makes up for the stopped time.
 - **`gif_psc_exp`** lets a spike act in the step at whose end it arrives. So its potential moves in `onCondition(true)`.
+- **A text's own state,** such as `waiting`, stands in `GetDefaults`, where NEST has none. A script that perturbs every default is refused for a `waiting` of 0.5. A `t_ref` off the grid is rounded as in NEST.
 - **Left out:** `aeif_psc_delta`, whose input NEST adds after its solver's first substep, and recording `I` of `glif_cond`, for which NEST gives the next step's current.
 
 `tests/data/nestml/library.py` has 15 cases, all with NEST's spikes. Forty neurons with given trains for 1 s had all 871, 931 and 6,994 spikes of NEST for `aeif_psc_alpha`, `aeif_psc_exp` and `iaf_cond_beta`, and all but one of 2,687 for `hh_psc_alpha`.

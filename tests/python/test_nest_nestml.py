@@ -90,6 +90,37 @@ def test_the_neurons_that_the_program_holds_as_texts_are_those_of_nest(tmp_path)
             assert found[name] == pytest.approx(values, abs=0.2 if name == "w" else 0.01), (model, name)
 
 
+def test_a_refractory_time_off_the_grid_is_rounded_as_in_nest(tmp_path):
+    """To microseconds, and then up to steps."""
+    expected = {  # NEST 3.11's sums of the steps of each neuron's first three spikes.
+        "hh_psc_alpha": [392, 392, 392, 392, 259, 81],
+        "iaf_cond_beta": [150, 153, 153, 153, 462, 93],
+        "mat2_psc_exp": [117, 120, 120, 120, 429, 101],
+        "amat2_psc_exp": [108, 111, 111, 111, 420, 65],
+        "aeif_psc_exp": [249, 252, 252, 252, 561, 192],
+        "aeif_psc_alpha": [249, 252, 252, 252, 561, 192],
+        "gif_psc_exp": [141, 144, 144, 144, 453, 84],
+        "gif_cond_exp": [141, 144, 144, 144, 453, 84],
+        "gif_psc_exp_multisynapse": [141, 144, 144, 144, 453, 84],
+        "glif_cond": [129, 132, 132, 132, 441, 72],
+    }
+    text = f"""import nest
+for model in {list(expected)}:
+    nest.ResetKernel()
+    params = {{"t_ref": [2.0004, 2.0006, 2.04, 2.06, 12.34, 0.03]}}
+    cells = nest.Create(model, 6, params | ({{"Delta_V": 1e-9}} if "gif" in model else {{}}))
+    spikes = nest.Create("spike_recorder")
+    nest.Connect(nest.Create("dc_generator", params={{"amplitude": 3000.0}}), cells)
+    nest.Connect(cells, spikes)
+    nest.Simulate(40)
+    times, senders = spikes.events["times"], spikes.events["senders"]
+    print([round(10 * times[senders == each][:3].sum()) for each in range(1, 7)])
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert dict(zip(expected, map(json.loads, result.stdout.splitlines()), strict=True)) == expected
+
+
 def test_their_lists_and_chances_are_as_in_nest(tmp_path):
     text = """import nest
 params = {"I_e": 150.0, "Delta_V": 2.0, "lambda_0": 20.0, "q_sfa": [3.0], "tau_sfa": [50.0]}

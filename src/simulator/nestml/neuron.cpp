@@ -61,6 +61,7 @@ class Builder {
     defaults_.declare_numbers();
     for (const Declaration& each : model_.parameters)
       interpreter_.declare(each, add_parameter(each, false), false);
+    share_infinities();
     for (const Declaration& each : model_.internals)
       interpreter_.declare(each, interpreter_.initial_value(each), false);
     std::vector<const Declaration*> state;
@@ -128,6 +129,25 @@ class Builder {
       refuse(declaration.place, "the value of '{}' is too low", declaration.name);
     add_parameter(parameter, graph_.leaf(Level::parameter), declaration.place);
     return parameters_.back();
+  }
+
+  /// An array for q_1, q_2 and so on is filled up with the default of the last, so each must allow it.
+  void share_infinities() {
+    std::vector<NeuronParameter>& all = made_.parameters;
+    for (const NeuronParameter& head : all) {
+      if (!head.name.ends_with("_1")) continue;
+      const std::string_view stem = head.name.substr(0, head.name.size() - 1);
+      std::vector<NeuronParameter*> list;
+      while (true) {
+        const auto next =
+            std::ranges::find(all, fmt::format("{}{}", stem, list.size() + 1), &NeuronParameter::name);
+        if (next == all.end()) break;
+        list.push_back(&*next);
+      }
+      for (NeuronParameter* each : list) {
+        if (each->allowed_infinity == 0) each->allowed_infinity = list.back()->allowed_infinity;
+      }
+    }
   }
 
   void add_condition(Node holds, Place place, std::string_view what) {

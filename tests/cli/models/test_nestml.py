@@ -187,3 +187,36 @@ def test_a_file_names_a_neuron_of_the_library_and_the_run_keeps_its_text(lab):
     }.items():
         write(params)
         assert message in lab.call("plan", "model.toml", expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("model", "params", "ports"),
+    [
+        ("glif_cond", "", 2),
+        ("glif_cond", "tau_syn = [1], E_rev = [0]", 1),
+        ("glif_cond", 'tau_syn = [1, 2, "uniform(3, 4)"], E_rev = [0, 0, 0]', 3),
+        ("glif_cond", "tau_syn_3 = [3, 4], E_rev_3 = 0", 3),
+        ("gif_psc_exp_multisynapse", "", 1),
+        ("gif_psc_exp_multisynapse", "tau_syn = [1, 2, 3]", 3),
+    ],
+)
+def test_a_neuron_of_the_library_has_a_port_only_for_each_time_constant(lab, model, params, ports):
+    population = f'population = [{{ name = "n", size = 2, model = "{model}", params = {{ {params} }} }}]'
+    for sender in (
+        '[[projection]]\nsource = "n"\nrule = "all_to_all"',
+        '[[stimulus]]\nmodel = "poisson_generator"\nrate = 900',
+    ):
+        text = f'simulation = {{ duration_ms = 9 }}\n{population}\n{sender}\ntarget = "n"\nreceptor_type = '
+        (lab.path / "model.toml").write_text(text + str(ports + 1))
+        assert f"has no port {ports + 1}" in lab.call("plan", "model.toml", expect=2).stderr
+    (lab.path / "model.toml").write_text(text + str(ports))
+    lab.call("reference", "model.toml", "--out", "run")
+
+
+@pytest.mark.parametrize(
+    ("params", "port"), [("tau_syn = [1, 2, 3]", 3), ("E_rev = [0]", 2), ("tau_syn_4 = 1", 4)]
+)
+def test_each_port_of_glif_cond_needs_its_reversal_potential(lab, params, port):
+    population = f'{{ name = "n", size = 1, model = "glif_cond", params = {{ {params} }} }}'
+    (lab.path / "model.toml").write_text(f"simulation = {{ duration_ms = 9 }}\npopulation = [{population}]")
+    assert f"the condition on E_rev_{port}" in lab.call("plan", "model.toml", expect=2).stderr
