@@ -194,28 +194,34 @@ TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSl
 }
 
 TEST_F(Forms, GiveFreshSlicesOnlyTheRoomThatTheSameSaveLeaves) {
+  constexpr std::uint64_t slice = 1000;  // bytes without its copy, and the unit of room here
   host.is_sliced = true;
-  for (const Step keep_period : {0, 3000}) {
+  host.bytes = slice_count * slice;
+  for (const auto& [keep_period, logged] : {std::pair(0, 0), std::pair(3000, 0), std::pair(0, 3)}) {
     policy.keep_period = keep_period;
     int saves_with_fresh = 0;
-    for (int room = 170; room < 400; room += 3) {  // in slices without their copies
+    for (int room = 170; room < 380; room += 3) {
       log = checkpoint::SpikeLog(context.placement, 0, step = 0);
-      begin(64 * 100);
+      choice.emplace(context, policy, host, checkpoint::StartingPoint());
       while (step < 2000) {
         int free = room - 2 * kept_slices();
         for (const checkpoint::Link& link : choice->chain().fresh) free -= std::popcount(link.slices);
-        disk.room = std::uint64_t{100'000'000} * free;
+        disk.room = slice * free;
+        log.add(std::vector<Spike>(logged * slice, {step + 1, 0}));
         after(25s);
         choice->on_saved(3s);
+        const int sent = 2 * (std::popcount(choice->chosen_slices()) + logged);
+        if (choice->chosen_slices() != 0) {
+          ASSERT_LE(sent, free) << room << " at step " << step << ", " << logged;
+        }
         if (choice->fresh_slices() == 0) continue;
         ++saves_with_fresh;
-        // A budget counts all links again as soon as a checkpoint is kept.
-        const int written =
-            2 * std::popcount(choice->chosen_slices()) + std::popcount(choice->fresh_slices());
-        ASSERT_LT(written + (keep_period > 0 ? 2 * slice_count : 0), free) << room << " at step " << step;
+        const int fresh = std::popcount(choice->fresh_slices()) + logged;
+        const int counted_again = keep_period > 0 ? 2 * slice_count : 0;  // by a budget, once they are kept
+        ASSERT_LT(sent + fresh + counted_again, free) << room << " at step " << step << ", " << logged;
       }
     }
-    EXPECT_GT(saves_with_fresh, 1000);
+    EXPECT_GT(saves_with_fresh, 500);
   }
 }
 

@@ -201,7 +201,7 @@ void FormChoice::restart_timing(Step step) {
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run,
                                     std::uint64_t brief_bytes) {
-  const Room room = find_room(brief_bytes);
+  const Room room = find_room(brief_bytes, log.bytes());
   const Votes votes = vote(step, log, room);
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
@@ -330,7 +330,7 @@ std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) cons
 
 /// Beside all slices, a disk holds the link that only the older checkpoint needs, and the new one. So a cycle
 /// that could not be completed is not begun, and leaves the room to the record.
-FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
+FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes, std::uint64_t log_bytes) {
   if (!heeds_room() || !context_.leads() || replayable_bytes_ == 0) return {};
   const double shares = shares_on_disk(context_);
   const double slice_bytes = bytes_of_a_slice();
@@ -350,8 +350,9 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // A budget counts all links a second time as soon as a checkpoint is kept.
   const double for_keeping = policy_.keep_period > 0 ? slice_count + 2 * least_width_ : 0;
   const FreshRoom for_fresh = room_for_fresh(spare - for_keeping, growth);
-  // Each of the two links holds as much as a brief checkpoint, beside its slices.
-  const double for_both = (free - 2 * shares * static_cast<double>(brief_bytes)) / slice_bytes - for_keeping;
+  // Beside its slices, each of the two links holds a brief checkpoint's items. All three may hold the log.
+  const double beside_slices = shares * static_cast<double>(2 * brief_bytes + 3 * log_bytes);
+  const double for_both = (free - beside_slices) / slice_bytes - for_keeping;
   if (given_count(0) > 0) {
     Room room = room_for_given_counts(free / slice_bytes + 1, spare + 1, slice_bytes);
     room.for_fresh_links = for_fresh;
@@ -363,7 +364,9 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes) {
   // Each link also holds the neurons' own state, so the least room by this count may not last for a cycle.
   lacking_bytes_ =
       spare < needed ? static_cast<std::uint64_t>((needed + spare_margin - spare) * slice_bytes) : 0;
-  const double utmost = free < least_width * slice_bytes ? 0 : std::min(spare, free / slice_bytes);
+  // A long log outgrows the slice that is held back.
+  const double for_link = free - std::max(0.0, shares * static_cast<double>(log_bytes) - slice_bytes);
+  const double utmost = for_link < least_width * slice_bytes ? 0 : std::min(spare, for_link / slice_bytes);
   // Wider links leave half of the spare room to a recovery on fewer machines.
   const double width =
       spare < needed ? 0 : std::max<double>(least_width_, std::min((spare + kept_fresh) / 4, utmost));

@@ -134,7 +134,7 @@ class FormChoice {
   FreshRoom room_for_fresh(double spare, double growth) const;
   /// The room that they take, in slices with their copies.
   double room_of_fresh(double width) const;
-  Room find_room(std::uint64_t brief_bytes);
+  Room find_room(std::uint64_t brief_bytes, std::uint64_t log_bytes);
   Room room_for_given_counts(double free, double spare, double slice_bytes);
   /// How many slices the policy puts into a link that begins with that one. 0 if it leaves the choice.
   int given_count(int first) const;
