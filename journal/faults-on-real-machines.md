@@ -29,3 +29,8 @@ The run put saving at 4.8% of its time. These disks had no room for fresh slices
 
 That move shows the other cost. The first machine's host took 70% of its time from the start, and the real-time factor was about 100. The run moved neurons after 88 s of simulating, and stood still for 54 s. Its factor was then 20.
 That machine's share fell to 0.08. It was robbed no more in the next seven minutes, and yet got nothing back.
+
+## Sixty-four machines
+
+Does the whole network of 10M neurons outlast a destroyed machine, with a spare in its place, and give an undisturbed run's digests? And how much of its time does saving take, now that brief checkpoints are small?
+Many launchers on one machine cannot tell: the network needs 1.3 TB of memory, and a destroyed machine falls silent without closing its connections.
