@@ -15,7 +15,7 @@ namespace spikemux::launch {
 
 /// A script that was started again, and has had the stored answers up to that `place`.
 struct ScriptsReturn {
-  ScriptsReturn(ScriptPlace at, std::uint64_t asked) : place(std::move(at)), asked_entries(asked) {}
+  ScriptsReturn(ScriptPlace at, std::uint64_t asked) : place(at), asked_entries(asked) {}
 
   ScriptPlace place;
   std::uint64_t asked_entries;  ///< One more than were answered, within an advance.
