@@ -46,7 +46,7 @@ set(with_readers
     models/adapting_neurons models/conductances models/draws models/draws_by_name models/edge_rows models/extreme_neurons
     models/receptor_ports models/section_names models/unusual_names
     releases/biased_redraws releases/doubtful_runs releases/earlier_mistakes releases/earlier_releases
-    releases/migration releases/mixed_releases
+    releases/migration releases/mixed_releases releases/settled_dopamine
     results/protected_outputs results/readers_of_folders results/readers_of_histories results/sampled_records
     witness/refreshed_backups)
 

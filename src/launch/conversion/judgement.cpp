@@ -5,6 +5,7 @@
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/conversion/earlier_conductances.hpp"
+#include "launch/conversion/earlier_dopamine.hpp"
 #include "launch/conversion/earlier_merges.hpp"
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
@@ -466,6 +467,17 @@ void add_mistakes_of_branches(const Path& folder, const StoredText& text, Manife
   if (is_origins(of_signs) || reversed_learned_weights(text, manifest)) add_reason(of_signs, true, manifest);
 }
 
+/// Earlier releases had no modulators.
+void add_mistakes_of_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+  constexpr std::string_view reason =
+      "in release 0.9.0, a script's change to one synapse type shifted the dopamine weights of another";
+  if (!has_a_modulator(text)) return;
+  const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
+  if ((origin && origin->earlier_results.find(reason) != std::string::npos) ||
+      (manifest.has_changes() && settled_an_unchanged_type(text)))
+    add_reason(reason, true, manifest);
+}
+
 }  // namespace
 
 void add_reasons_of(const Manifest& other, Manifest& manifest) {
@@ -484,6 +496,7 @@ Positions doubtful_gains(const Path& folder, const Manifest& manifest, const sim
 }
 
 bool needs_judgement(const Manifest& manifest) {
+  if (manifest.judged_for == 4) return manifest.has_changes() || manifest.origin;
   return !manifest.is_judged() && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
 }
 
@@ -491,8 +504,9 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
   if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
   if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
-  if (manifest.judged_for > 0) add_skipped_edge_text(folder, text, manifest);
-  add_mistakes_of_branches(folder, text, manifest);
+  if (manifest.judged_for > 0 && manifest.judged_for < 4) add_skipped_edge_text(folder, text, manifest);
+  if (manifest.judged_for < 4) add_mistakes_of_branches(folder, text, manifest);
+  if (manifest.judged_for == 4) add_mistakes_of_0_9_0(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

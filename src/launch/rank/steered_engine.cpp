@@ -272,7 +272,7 @@ void SteeredEngine::edit(ByteView text) {
   if (!is_valid([&] { read.emplace(model(), text); })) return;
   if (director_) director_->accept();
   sim::Edit& edit = read.value();
-  if (edit.renewal().synapse_types) engine().settle(passed_);
+  for (const SynapseType type : edit.changed_types()) engine().settle(type, passed_);
   if (edit.needs_build()) return rebuild_for(edit);
   engine().change([&] { edit.apply(model()); }, edit.renewal());
 }
@@ -281,9 +281,9 @@ void SteeredEngine::set_weights(ByteView body) {
   std::optional<sim::WeightEdit> read;
   if (!is_valid([&] { read.emplace(model(), body); })) return;
   if (director_) director_->accept();
-  engine().settle(passed_);
-  if (make_room(body, model())) rebuild(as_origin(), [] {});
   sim::WeightEdit& edit = read.value();
+  engine().settle(edit.choice().type, passed_);
+  if (make_room(body, model())) rebuild(as_origin(), [] {});
   engine().visit_learned(edit.choice(), [&](Worker, const sim::LearningSynapse& each, double& weight) {
     edit.apply({each.source, each.target, each.port}, weight);
   });

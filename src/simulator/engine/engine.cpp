@@ -247,11 +247,11 @@ class Engine::Impl final : public Replayer {
     make_deliverers();
   }
 
-  void settle(Step passed) {
-    if (!network_.modulations().any()) return;
+  void settle(SynapseType type, Step passed) {
+    if (network_.modulations().find(type) == nullptr) return;
     deliver_all();
     changed_ = true;
-    settle_modulated(network_, workers_, *neurons_.history(), passed);
+    settle_modulated(network_, workers_, *neurons_.history(), type, passed);
   }
 
   double read(SourceId neuron, const Recordable& what) { return neurons_.read(neuron, what); }
@@ -652,7 +652,7 @@ const Placement& Engine::own_placement() const { return impl_->placement(); }
 void Engine::change(const std::function<void()>& edit, const Renewal& renewal) {
   impl_->change(edit, renewal);
 }
-void Engine::settle(Step passed) { impl_->settle(passed); }
+void Engine::settle(SynapseType type, Step passed) { impl_->settle(type, passed); }
 double Engine::read(SourceId neuron, const Recordable& what) { return impl_->read(neuron, what); }
 SourceTrace Engine::trace_of(SourceId neuron, SynapseType type) { return impl_->trace_of(neuron, type); }
 void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {

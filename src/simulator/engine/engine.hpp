@@ -128,8 +128,8 @@ class Engine final : public PortionedSimulation {
   const Placement& own_placement() const;
   /// Lets `edit` change the model, which must have `is_branch`, in what `renewal` names.
   void change(const std::function<void()>& edit, const Renewal& renewal);
-  /// Before a synapse type or a learned weight is changed, when all spikes up to that step have passed.
-  void settle(Step passed);
+  /// Before that type's parameters or weights are changed, when all spikes up to that step have passed.
+  void settle(SynapseType type, Step passed);
 
   /// Of one of this process's neurons.
   double read(SourceId neuron, const Recordable& what);

@@ -81,9 +81,9 @@ void Network::catch_up(SynapseType type, Modulation& modulation, Step weights_st
   modulation.forget_until(passed_);
 }
 
-void Network::settle() {
+void Network::settle(SynapseType changed) {
   for (auto& [type, modulation] : modulations_) {
-    if (modulation.is_settled()) continue;
+    if (type != changed || modulation.is_settled()) continue;
     catch_up(type, modulation, now_);
     modulation.settle();
   }

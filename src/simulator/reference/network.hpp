@@ -36,7 +36,7 @@ class Network {
   void take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent);
   void set_weights(WeightEdit& edit);
   /// Before that, and before a synapse type is edited: see settle_modulated() in the engine.
-  void settle();
+  void settle(SynapseType changed);
   /// Of a learning synapse, after the last step.
   double present_weight(const Synapse& synapse, const SynapseState& state);
 

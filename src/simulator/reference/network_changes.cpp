@@ -45,7 +45,7 @@ void Network::find_own_models() {
 }
 
 void Network::set_weights(WeightEdit& edit) {
-  settle();
+  settle(edit.choice().type);
   for_each_chosen(edit.choice(), [&](SourceId source, SourceId target, Port port, SynapseState& state) {
     edit.apply({source, target, port}, state.weight);
   });

@@ -114,7 +114,7 @@ class Course {
 
   void edit(ByteView text) {
     Edit edit(model(), text);
-    if (edit.renewal().synapse_types) network().settle();
+    for (const SynapseType type : edit.changed_types()) network().settle(type);
     if (edit.needs_build()) {
       Model edited = model();
       edit.apply(edited);

@@ -65,9 +65,10 @@ void catch_up(Network& network, Workers& workers, const SpikeHistory& history, S
   }
 }
 
-void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, Step passed) {
+void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, SynapseType changed,
+                      Step passed) {
   for (auto& [type, modulation] : network.modulations()) {
-    if (modulation.is_settled()) continue;
+    if (type != changed || modulation.is_settled()) continue;
     bring_forward(network, workers, history, type, passed, modulation.last());
     modulation.forget_until(passed);
     modulation.settle();

@@ -25,8 +25,10 @@ std::optional<CatchingUp> catching_up_of(Network& network, const SpikeHistory& h
 /// Makes the catch-ups that are due after that step.
 void catch_up(Network& network, Workers& workers, const SpikeHistory& history, Step step);
 
-/// Before a script changes parameters or weights: catches all up to the step that has `passed`, but gives
-/// them the weights of the neurons' step, as the script reads them.
-void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, Step passed);
+/// Before a script changes that type's parameters or weights: catches its synapses up to the step that has
+/// `passed`, but gives them the weights of the neurons' step, as the script reads them. The held spikes then
+/// act on the weights only from that step on, so no other type may be settled with it.
+void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, SynapseType changed,
+                      Step passed);
 
 }  // namespace spikemux::sim

@@ -1,0 +1,98 @@
+"""A script's change leaves the weights that follow a modulator alone, unless it concerns them."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import spikemux
+from single_calls import fresh_kernel  # noqa: F401
+from spikemux import nest
+from spikemux.nest import kernel
+from spikemux.nest.nestml import NESTCodeGeneratorUtils
+from spikemux.nest.options import Options
+
+NESTML = Path(__file__).parents[1] / "data/nestml"
+
+
+def of(model):
+    return nest.GetConnections(synapse_model=model)
+
+
+def connect_individual_ones(others, turn):
+    pairs = nest.Create("iaf_psc_exp", 20)
+    rates = np.linspace(0.001, 0.01, 400).reshape(20, 20)
+    nest.CopyModel("stdp_synapse", f"later_{turn}")
+    nest.Connect(pairs, pairs, syn_spec={"synapse_model": f"later_{turn}", "lambda": rates})
+
+
+CHANGES = {
+    "individual": lambda others, turn: of("stdp_synapse").set({"lambda": 0.001 * turn}),
+    "common": lambda others, turn: nest.SetDefaults("stdp_synapse_hom", {"lambda": 0.001 * turn}),
+    "weights": lambda others, turn: of("stdp_synapse").set(weight=2.0 * turn),
+    "wider sums": lambda others, turn: nest.SetDefaults("stdp_synapse_hom", {"Wmax": 100.0 * 4**turn}),
+    "other dopamine": lambda others, turn: nest.SetDefaults("second", {"b": 0.01 * turn}),
+    "other dopamine weights": lambda others, turn: of("second").set(weight=2.0 * turn),
+    "connect": connect_individual_ones,
+}
+
+
+def learned(change, in_nestml=False):
+    """The weights from the first cell, which fires in the last slice of some Simulates."""
+    nest.ResetKernel()
+    neuron, rule, common = "iaf_psc_exp", "stdp_dopamine_synapse", {"A_plus": 0.01, "A_minus": 0.01}
+    if in_nestml:
+        module, neuron, rule = NESTCodeGeneratorUtils.generate_code_for(
+            str(NESTML / "alpha.nestml"),
+            str(NESTML / "rewarded.nestml"),
+            post_ports=["post_spikes"],
+            mod_ports=["rewards"],
+        )
+        nest.Install(module)
+        common = {}
+    cells = nest.Create(neuron, 4, {"I_e": [900.0, 800.0, 700.0, 600.0]})
+    others = nest.Create("iaf_psc_exp", 2, {"I_e": [650.0, 850.0]})
+    nest.Connect(cells[:2], transmitter := nest.Create("volume_transmitter"))
+    nest.CopyModel(rule, "rewarded", common | {"volume_transmitter": transmitter})
+    nest.CopyModel("stdp_dopamine_synapse", "second", {"volume_transmitter": transmitter})
+    nest.Connect(cells, cells, syn_spec={"synapse_model": "rewarded", "weight": 20.0, "delay": 2.0})
+    for model in "stdp_synapse", "stdp_synapse_hom", "second":
+        nest.Connect(others, others, syn_spec=model)
+    nest.Connect(cells, nest.Create("spike_recorder"))
+    for turn in range(1, 9):
+        nest.Simulate(10.0)
+        change(others, turn)
+    nest.Simulate(10.0)
+    return nest.GetConnections(cells[0], synapse_model="rewarded").weight
+
+
+def nothing(others, turn):
+    pass
+
+
+@pytest.mark.parametrize("in_nestml", [False, True])
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_to_another_type_alters_no_bit(name, in_nestml):
+    expected = learned(nothing, in_nestml)
+    assert 20.0 not in expected
+    assert learned(CHANGES[name], in_nestml) == expected
+
+
+def test_the_reference_follows_such_changes(tmp_path):
+    kernel.start(Options(out=tmp_path / "kept", run_options={"threads": 2}))
+    learned(lambda others, turn: list(CHANGES.values())[turn % len(CHANGES)](others, turn))
+    nest.ResetKernel()
+    (model,) = tmp_path.glob("kept/*/model")
+    reference = spikemux.reference(model / "model.toml", tmp_path / "plain", changes=model / "changes.log")
+    run = spikemux.Run(model.parent)
+    assert spikemux.compare(run, reference)
+    assert run.report()["weights_digest"] == reference.report()["weights_digest"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2161")
+def test_a_set_weight_leaves_the_others_of_its_type():
+    def set_one(others, turn):
+        """To its own value, so that nothing else has a reason to move."""
+        synapse = of("rewarded")[-1]
+        synapse.weight = synapse.weight
+
+    assert learned(set_one) == pytest.approx(learned(nothing), rel=1e-9)
