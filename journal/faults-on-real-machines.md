@@ -30,7 +30,46 @@ The run put saving at 4.8% of its time. These disks had no room for fresh slices
 That move shows the other cost. The first machine's host took 70% of its time from the start, and the real-time factor was about 100. The run moved neurons after 88 s of simulating, and stood still for 54 s. Its factor was then 20.
 That machine's share fell to 0.08. It was robbed no more in the next seven minutes, and yet got nothing back.
 
+## With shortcuts, small brief checkpoints and live moves
+
+`5cfd36f9` ran on two new groups of eight Zen 5 machines. Each row is one run. In the second group, one or two machines always lost up to 55% of their time to their hosts.
+
+| Case | Group | Result | Wanted |
+| --- | --- | --- | --- |
+| A machine and its disk are lost after 465 s | First | **109 s** beyond `--evict-after` | 90 |
+| A rank is killed after 465 s, with `--shares equal` | Second | **62 s** | 60 |
+| Saving, by the runs' own estimates | Both | **7 to 10%** | 5% |
+| One machine is stopped for half of the time | First | After two minutes, the pace was 0.80 of that before, or **0.86 of the ideal** | 0.8 |
+| 3 s of model time, with `--shares equal` | Second | A real-time factor of 21.4, and 23.3 with 0.8.2, with equal weights. Saving held them up for 2.2 and 7.2 s. | |
+
+All but the first and last rows had [the mended judge](bugs/1825-an-old-small-loss-hides-a-new-one.md). That build also counted a rank's waits for its own workers as computing. This was dropped afterwards, since only the last rank shows such waits, which could make equal machines take turns at moving.
+The digests of the faulted runs were not compared with undisturbed ones here.
+
+**The eviction** sent 17.7 GB, of which three holders sent 5 GB each. The victim had a small share, so that is about 3.6 times its weights. The cores waited for the first slices until 32 s after the eviction. All had come at 56 s, and the replay then took all cores for 45 s more.
+It covered 14.6 s of model time, or 290 s of the run. So the cycle is longer than the plan's 120 s allow, and these disks had little room for fresh slices.
+
+**The slow machine** was tried three times. In the first, before the mend, its move began after 105 s. In the second, the calibration had already given it a share of 0.48, although it was as fast as the others, so nothing needed to move.
+The third is the table's. Its weights were sent from 21 s on, for 41 s, in which the slowest 1% of intervals took 66 ms and the slowest one 6 s. The run then stood for 19 s.
+
+What these runs showed beside that:
+
+- **The calibration is often wrong on such machines.** It gave shares from 0.48 to 1.38, and the run kept them for minutes. A move that would mend them gains less than the periods' noise.
+- **Following stolen time did not pay in the second group.** The robbed machine took 116 s to send its weights, in which the factor rose from 27 to 38. By then another machine was the robbed one.
+- `faults.py` adds up all interfaces, so with tunnels it prints three times the bytes that were sent. The figures here are of one interface.
+
 ## Sixty-four machines
 
 Does the whole network of 10M neurons outlast a destroyed machine, with a spare in its place, and give an undisturbed run's digests? And how much of its time does saving take, now that brief checkpoints are small?
 Many launchers on one machine cannot tell: the network needs 1.3 TB of memory, and a destroyed machine falls silent without closing its connections.
+
+`3ab72bce` ran `areas.py 80 --learning` twice for 2,700 ms on 65 machines of eight cores, with `--spares 1 --evict-after 30` and the witness on MooseFS. In the second run, a machine was destroyed with its disk at 2,164 ms.
+
+| Seconds after the fault | What happened |
+| ---: | --- |
+| 32 | The others evicted it, and took the spare in. |
+| 47 | All had built their networks. |
+| 72 | The replay had ended, and the run went on from 1,801 ms. |
+| About 91 | It was where it had been, by its mean pace afterwards. That is **59 s after the eviction**. |
+
+All 64 remaining machines exited with 0. **Both runs gave the same digests of record and weights.** The run was only 90 s old, so its replay was shorter, and its slices fewer, than in a long one.
+[The time table](where-the-time-goes.md#the-third-table-small-brief-checkpoints) has the undisturbed run.

@@ -98,6 +98,28 @@ What stands in the way, in the order of its cost:
 2. **The exchange has a tail of its own.** The run took 54 s more than the slowest machine's computing and the saves together. In each interval another machine may be late, and frames cross two relays that may be robbed or busy with copies.
 3. **The brief checkpoint** is 210 MB for each machine, mostly pending input, and crosses the slowest path in every save. It has since [shrunk to 17 MB](brief-input.md).
 
+## The third table: small brief checkpoints
+
+`3ab72bce` has [brief checkpoints without pending input](brief-input.md), and lets fast machines take more neurons. It ran once, for 2,700 ms, on 64 new machines with a witness and a spare. **These were other machines than above,** and the older code did not run on them, so not all of the gain is the code's.
+The first machine's files were too large to fetch, so the trace is lost, and their bandwidth was not measured.
+
+| | `4bb84f7e`, from above | `3ab72bce` |
+| --- | --- | --- |
+| Real-time factor; core-ns an event | 110; 79 | 47; **34** |
+| An interval: the median, the slowest 1%, the slowest | 121 ms, 709 ms, 9 s | 57 ms, 384 ms, 2 s |
+| Computing, in % of the wall time | 12, 18, 45 | 29, 36, 53 |
+| Waiting for other machines, % | 68, 70, 70 | 60, 65, 71 |
+| Held up by saving, % | 19, 19, 21 | **6.7, 6.9, 7.1** |
+| The last save, s | 6.0 | 3.7 |
+
+The mean machine computed for 10.3 core-ns an event. The calibration gave shares from 0.63 to 1.09, and no move followed.
+
+What stands in the way now:
+
+1. **The exchange's tail.** The run took 51 s more than its slowest machine's computing and the saves together, which is 28 ms in each interval. The bare exchange took 25 ms in the median on the first cluster, so this is mostly the tunnels and the hosts.
+2. **The slowest machine** computed for 68 s, and the mean one for 39.
+3. **Saving,** at twice the 3% that are wanted.
+
 ## One machine, beside 0.8.2
 
 `14a49dc2` and 0.8.2 took four turns on a quiet EPYC with 32 cores, with default options and the seed 8841. Their digests were equal. These are the real-time factors.

@@ -9,18 +9,18 @@ Older files say *host* both for a machine and for an application of the library.
 
 | Part | Open | Mended |
 | --- | ---: | ---: |
-| [Branches](#branches) | 0 | 88 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 4 | 122 |
-| [Disk space](#disk-space) | 4 | 20 |
+| [Branches](#branches) | 0 | 90 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 124 |
+| [Disk space](#disk-space) | 3 | 22 |
 | [Earlier releases](#earlier-releases) | 0 | 54 |
 | [Edge files](#edge-files) | 0 | 46 |
-| [Forecasts and memory](#forecasts-and-memory) | 0 | 20 |
-| [Models and their simulation](#models-and-their-simulation) | 1 | 60 |
-| [PyNEST scripts](#pynest-scripts) | 1 | 219 |
-| [Reading results](#reading-results) | 2 | 47 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 4 | 119 |
+| [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
+| [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
+| [PyNEST scripts](#pynest-scripts) | 1 | 238 |
+| [Reading results](#reading-results) | 1 | 48 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
-| [Starting and failing machines](#starting-and-failing-machines) | 2 | 104 |
+| [Starting and failing machines](#starting-and-failing-machines) | 2 | 107 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
 | [The library](#the-library) | 0 | 47 |
@@ -115,13 +115,14 @@ Older files say *host* both for a machine and for an application of the library.
 - [1461](1461-branch-reverses-learned-weights.md) a branch turned learned inhibition into excitation
 - [1801](1801-later-steps-bar-a-kept-one.md) later steps of the origin barred a branch from a kept one
 - [1803](1803-a-live-origin-is-called-damaged.md) a branch called the record of a live origin damaged
+- [2082](2082-a-silent-type-could-not-branch.md) a run with a silent type could not be branched
+- [2120](2120-no-branch-with-silent-synapses.md) a run with silent learning synapses could not be branched from a brief checkpoint
 
 ## Checkpoints and folders
 
 - [614](614-a-lost-disk-costs-minutes.md) **Open:** at the target's load, a lost disk costs 176 to 228 s, not 120
 - [1261](1261-a-zeroed-later-block-of-slices.md) **Open:** a zeroed later block of the folder `slices` stops every resume
 - [1262](1262-a-broken-inode-at-the-top-of-a-folder.md) **Open:** a broken inode at the top of a run's folder stops every resume
-- [1821](1821-a-kept-step-has-one-copy-less.md) **Open:** a failed listing leaves a kept step one copy short
 - [2](2-unused-learning-type.md) an unused STDP type made brief checkpoints unloadable
 - [3](3-run-removes-the-users-files.md) a run removed the user's files in its folder
 - [4](4-joining-host-removes-model.md) a joining host removed the user's `model/`
@@ -244,12 +245,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [1781](1781-years-for-a-recovery-overflowed.md) a `--recover-within` of years overflowed on many machines
 - [1800](1800-a-failed-listing-drops-a-kept-step.md) one failed listing dropped a kept step
 - [1802](1802-removing-a-kept-step-ends-the-run.md) removing a kept step could end the run
+- [1821](1821-a-kept-step-has-one-copy-less.md) a failed listing leaves a kept step one copy short
+- [1910](1910-a-foreign-fallback-is-refused-late.md) another run's older checkpoint is refused only after the folder has changed
 
 ## Disk space
 
 - [615](615-uneven-slices-fill-the-disk.md) **Open:** uneven slices fill a disk that has the stated room
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
-- [985](985-a-lost-disk-doubles-a-branchs-first-checkpoint.md) **Open:** a lost disk doubles the room of a branch's first checkpoint
 - [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
@@ -267,10 +269,12 @@ Older files say *host* both for a machine and for an application of the library.
 - [814](814-a-learning-branch-needs-more-room.md) a learning branch cannot save in the stated room
 - [920](920-a-link-takes-the-last-room.md) a link that only just fits takes the room of the next checkpoints
 - [961](961-a-quota-stops-a-recovery-on-the-same-processes.md) a quota that is not told stops a recovery on the same processes
+- [985](985-a-lost-disk-doubles-a-branchs-first-checkpoint.md) a lost disk doubles the room of a branch's first checkpoint
 - [1061](1061-a-quota-refuses-a-rename.md) a quota that refuses a rename stops the run
 - [1309](1309-filler-stops-the-users-other-run.md) a learning run's test of the room stops the user's other run
 - [1444](1444-the-plan-omits-a-frames-key.md) the planned budget was too small for one neuron's voltage
 - [1445](1445-no-room-for-a-small-process-copies.md) a small process got no room for its copy of a large one's part
+- [2140](2140-fresh-links-take-the-sent-links-room.md) fresh links fill the disk, and the run stops
 
 ## Earlier releases
 
@@ -400,10 +404,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [1090](1090-a-jobs-rank-held-the-model-twice.md) a job's rank held the model twice
 - [1092](1092-plan-left-out-parameters-by-position.md) `plan` leaves out parameters that go by position
 - [1122](1122-the-plan-refused-a-run-that-fits.md) the plan refused a run that fits
+- [1824](1824-plan-omits-the-factors.md) `plan` left out the factors of normalization
 
 ## Models and their simulation
 
-- [1820](1820-a-last-weight-is-reported-as-infinite.md) **Open:** a NESTML weight that crosses 0 at the end is reported as infinite
 - [1](1-copies-of-an-unused-type.md) copies of an unused `tsodyks2_synapse` type delivered wrong weights
 - [60](60-conductances-near-the-threshold.md) `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 - [61](61-round-plastic-jumps.md) onto `iaf_psc_delta`, a plastic synapse with a round weight delivered only float32
@@ -464,6 +468,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [1766](1766-a-weight-crossed-zero-onto-a-parrot.md) a NESTML rule's weight onto a parrot crossed 0 without stopping the run
 - [1767](1767-blocks-dropped-after-output.md) NESTML blocks that were indented too far after `output:` were dropped
 - [1768](1768-a-variable-read-as-a-unit.md) in NESTML, a variable's name was read as a unit
+- [1820](1820-a-last-weight-is-reported-as-infinite.md) a NESTML weight that crosses 0 at the end is reported as infinite
+- [2020](2020-a-trace-that-decays-in-update-lacks-its-spike.md) a target's trace that decays in `update` lacked the present spike
+- [2022](2022-aeif-psc-drops-a-second-spike.md) `aeif_psc_exp` and `aeif_psc_alpha` dropped a second spike within a step
+- [2081](2081-an-own-kplus-missed-the-early-spikes.md) a synapse's own Kplus missed its target's early spikes
+- [2170](2170-a-port-without-a-time-constant.md) a model file could reach a port that `tau_syn` has no entry for
 
 ## PyNEST scripts
 
@@ -687,11 +696,29 @@ Older files say *host* both for a machine and for an application of the library.
 - [1704](1704-dopamine-weights-beyond-their-bounds.md) dopamine weights beyond their bounds were clipped earlier than in NEST
 - [1705](1705-a-transmitter-took-connections-that-nest-rejects.md) a `volume_transmitter` took connections that NEST rejects
 - [1706](1706-a-weight-recorders-ends-were-arrays.md) a `weight_recorder`'s `senders` and `targets` were arrays
+- [1830](1830-a-second-frozen-neuron-went-on-firing.md) a second frozen neuron went on firing
+- [1831](1831-a-parameter-of-one-source-listed-all.md) setting a parameter for one source listed its whole `Connect`
+- [1850](1850-vital-signs-after-rewiring.md) vital signs after a later learning Connect
+- [1870](1870-a-taken-back-checkpoint-stays.md) a script's earlier end stays among its checkpoints
+- [2021](2021-a-shortened-list-leaves-adaptation-behind.md) a shortened list left a gif neuron adapted for ever
+- [2023](2023-random-neurons-ignore-a-later-seed.md) random neurons in NESTML ignored a later `rng_seed`
+- [2024](2024-the-time-of-the-last-spike-reads-as-its-first-value.md) a synapse's time of the last spike read as its first value
+- [2040](2040-a-refused-script-empties-earlier-files.md) a refused script empties the earlier one's files
+- [2041](2041-a-scripts-worker-keeps-its-lock.md) a killed script's worker keeps it from going on
+- [2042](2042-a-sigterm-during-earlier-answers.md) a SIGTERM during the earlier answers waits for the whole call
+- [2043](2043-a-repetition-supersedes-its-run.md) a short repetition supersedes all earlier jobs
+- [2044](2044-a-script-that-dies-before-its-first-request.md) a script that dies before its first request can never go on
+- [2045](2045-a-forked-worker-holds-the-scripts-link.md) a forked worker holds the script's link to its run
+- [2060](2060-a-removed-connection-keeps-its-turn.md) a removed connection keeps its turn
+- [2061](2061-a-volume-transmitter-is-disconnected.md) a volume transmitter is disconnected
+- [2062](2062-disconnect-trusts-a-position.md) `Disconnect` trusts a position
+- [2080](2080-one-connect-got-the-parameter-of-another.md) one Connect got the parameter of another
+- [2083](2083-a-neurons-port-1-was-taken-for-a-parrots.md) a neuron's port 1 was taken for a parrot's
+- [2084](2084-a-default-froze-generators.md) a default froze generators
 
 ## Reading results
 
 - [1361](1361-a-reader-without-room-for-its-copy.md) **Open:** without room for its copy, `weights` depends on a live run's files
-- [1822](1822-stats-fails-under-a-memory-limit.md) **Open:** `stats` fails under a limit on the address space
 - [38](38-compare-misses-samples.md) `compare` said "equal" although samples differed
 - [39](39-readers-believe-another-model.md) readers believed another model's files
 - [64](64-readers-trust-a-branchs-files.md) `traces` and `weights` trusted a damaged `saved-with.toml`
@@ -739,13 +766,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [1743](1743-readers-fail-under-a-limit-on-threads.md) readers failed under a limit on the address space
 - [1782](1782-dopamine-doubled-the-shown-rates.md) dopamine synapses doubled the rates that a run shows
 - [1783](1783-the-cost-of-saving-left-out-waits.md) the cost of saving left out waits for a save
+- [1822](1822-stats-fails-under-a-memory-limit.md) `stats` fails under a limit on the address space
 
 ## Replaced machines and backups
 
 - [1177](1177-a-new-disk-waits-for-machines-that-refused.md) **Open:** a new disk waits for machines that have refused the command
 - [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
 - [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
-- [1823](1823-misleading-words-about-gather.md) **Open:** two messages about `gather` mislead
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -865,6 +892,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1724](1724-a-machine-is-taken-in-after-the-last-save.md) a returned machine was taken in after the last save
 - [1725](1725-a-spares-folder-passes-for-a-new-run.md) a spare's folder passed for a run that had not begun
 - [1726](1726-a-printed-list-keeps-its-racks-and-spares.md) the shorter list that a failed start printed was refused
+- [1823](1823-misleading-words-about-gather.md) two messages about `gather` mislead
 
 ## Slurm and MPI
 
@@ -1050,6 +1078,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [1202](1202-a-thread-stuck-in-its-wait.md) a thread that was stuck in its wait never got its machine evicted
 - [1253](1253-a-slow-link-keeps-a-start-asking.md) a slow link kept a start asking for ever
 - [1580](1580-equal-machines-keep-uneven-shares.md) equal machines keep uneven shares
+- [1825](1825-an-old-small-loss-hides-a-new-one.md) a small old loss hid a machine that became slow
+- [1890](1890-no-machine-takes-a-slow-ones-neurons.md) no machine takes a slow one's neurons
+- [2000](2000-a-start-with-spares-blames-them.md) a start with spares blamed them for lost state
 
 ## The Python package
 
