@@ -16,7 +16,7 @@ Between two of a synapse's events, c only decays. So the change is c times an in
 | A new `b` or `tau_n` | The table is state, and is stored with the transmitter. So a change acts from its step on. | Working the table out from spikes would apply it to the past. |
 | How does every process learn of the transmitter's spikes? | The transmitter is a parrot. A collective between update and delivery sums its spikes. | The exchange, in which deliveries begin before all frames have come. As a parrot, it is also in the log and the record, so replay and `verify` need nothing more. |
 | Reading a weight | A catch-up into a copy, so that a sampler changes no bit. | |
-| A script sets a weight, or a parameter. | All synapses of [that type](bugs/2160-another-types-change-shifted-dopamine-weights.md) are caught up first. Their weights go to the script's present, and c only to the spikes that have passed. | Taking c there too would lose the pairings of the held spikes. |
+| A script sets a weight, or a parameter. | All synapses of [that type](bugs/2160-another-types-change-shifted-dopamine-weights.md) are caught up to the spikes that have passed. A changed one then stores [what leads to its wanted state](bugs/2161-a-set-dopamine-weight-shifts-its-types-others.md) in the script's present. | Taking the weights to the present loses what the held spikes add to them. Taking c there too loses their pairings. |
 
 A model with a modulator pays one collective for each interval, and does without the overlap of late rows with the update.
 
@@ -38,5 +38,4 @@ A script is refused where NEST's visits show in another way: see bugs [1703](bug
 
 - With b near the mean of n, there may be a segment every few ms, and an event walks through all since the last. A bound on the total change would let weights far from their bounds skip them.
 - A script cannot read or set c and n after `Simulate`, a branch cannot scale these weights, and `from_nest` refuses them.
-- A set weight [shifts the others of its type](bugs/2161-a-set-dopamine-weight-shifts-its-types-others.md).
 - The replay takes one synapse at a time.

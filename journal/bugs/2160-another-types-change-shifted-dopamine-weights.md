@@ -8,6 +8,6 @@ Learned weights of any type did the same, as did a later `Connect` with individu
 **Cause.** Each such change *settled* all types with a modulator: their weights went to the script's present, ahead of the spikes that are held. What those spikes add to c then counted only from the present on.
 
 **Fix.** The engine and the reference settle only the types that change.
-`known_mistakes` is 5. A run of 0.9.0 is doubtful if its log has a pause that changes some type and leaves a modulated one alone. That needs only the texts of the model and the edits. A branch takes the reason from its origin, if that is in place.
+`known_mistakes` is 5. A run of 0.9.0 is doubtful if its log changes any type after the first step, since [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) concerns the changed type. That needs only the texts of the model and the edits. A branch takes the reason from its origin, if that is in place.
 
 **Tests.** `test_unrelated_changes.py` and `test_settled_dopamine.py`.

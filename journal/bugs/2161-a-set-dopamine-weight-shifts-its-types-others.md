@@ -1,13 +1,21 @@
 # Bug 2161: a set dopamine weight shifts the others of its type
 
-**Open.** Found beside NEST 3.11 by the model that mended [2160](2160-another-types-change-shifted-dopamine-weights.md). Release 0.9.0 has it too.
+**Found** beside NEST 3.11 by the model that mended [2160](2160-another-types-change-shifted-dopamine-weights.md). Release 0.9.0 has it too.
 
-**How it shows.** A script set some weights of a dopamine type twenty times in 200 ms. Four others, which began at 50, ended 0.004 to 0.006 higher: one at 51.524 in place of 51.517.
+**How it showed.** A script set some weights of a dopamine type twenty times in 200 ms. Four others, which began at 50, ended 0.004 to 0.006 higher: one at 51.524 in place of 51.517.
 NEST's others stay the same to the last digit, with a `deliver_interval` of 1 and of 100,000.
 
-**Cause.** As in 2160. A type's synapses share one table, whose integrals up to the present are zeroed when it is settled. So it is settled whole. New parameters of the type settle it too.
+**Cause.** As in 2160. A type's synapses share one table, whose integrals up to the present were zeroed when it was settled. So it was settled whole, also for new parameters.
+Besides, c stayed a slice behind, so a new `A_plus` met the target's spikes of that slice.
 
-**The way on.** Keep the table, and store each set weight less its drift over the held steps. That value can lie beyond a bound, above all if a weight is set to its bound, and each catch-up clips it.
-So the clipping must rest during those steps, also in the vector kernels, and checkpoints must say so. The mend needs a new `known_mistakes`.
+**Fix.** The table stays, and the synapses are caught up only to the spikes that have passed. `leading_to` then finds what to store, so that a synapse has the wanted weight and c in the script's present.
+For new parameters, those are what the old ones give. A synapse that gets there anyway is left alone. NEST does much the same: a held spike makes it integrate backwards from the set weight, and clip there.
 
-**Test.** `test_a_set_weight_leaves_the_others_of_its_type` is an expected failure.
+What is stored for a weight that is set to a bound can lie beyond it. So the table has one more number: the step until which such a weight is clipped only at its source's spike. The vector kernels hand those steps to the scalar code.
+Without that number, a weight that was set to 0 would read back as one slice's drift. A weight beyond a bound cannot be the sign by itself, since first weights and new phases have such too.
+A table that 0.9.0 has settled is an ordinary one whose integrals are 0, so it loads as it is. `known_mistakes` 5 covers this bug too.
+
+**Limits.** A set weight reads back to rounding. If it is set within one slice's drift of a bound, and its drift turns within that slice, it can still touch the bound.
+NEST takes a held spike's share of the last slice with a new `b` or `tau_c`, and we take it with the old one, which held then. With `b` from 0 to 0.05 and a spike 0.5 ms before the change, NEST had 32.081 and we 32.027.
+
+**Tests.** `test_unrelated_changes.py`, `test_settled_dopamine.py`, and `tests/data/pynest/dopamine_changes.py` with NEST 3.11's weights.

@@ -37,7 +37,7 @@ CHANGES = {
 
 
 def learned(change, in_nestml=False):
-    """The weights from the first cell, which fires in the last slice of some Simulates."""
+    """The weights from the first three cells, which fire in the last slice of some Simulates."""
     nest.ResetKernel()
     neuron, rule, common = "iaf_psc_exp", "stdp_dopamine_synapse", {"A_plus": 0.01, "A_minus": 0.01}
     if in_nestml:
@@ -62,7 +62,7 @@ def learned(change, in_nestml=False):
         nest.Simulate(10.0)
         change(others, turn)
     nest.Simulate(10.0)
-    return nest.GetConnections(cells[0], synapse_model="rewarded").weight
+    return nest.GetConnections(cells[:3], synapse_model="rewarded").weight
 
 
 def nothing(others, turn):
@@ -77,22 +77,45 @@ def test_a_change_to_another_type_alters_no_bit(name, in_nestml):
     assert learned(CHANGES[name], in_nestml) == expected
 
 
-def test_the_reference_follows_such_changes(tmp_path):
-    kernel.start(Options(out=tmp_path / "kept", run_options={"threads": 2}))
-    learned(lambda others, turn: list(CHANGES.values())[turn % len(CHANGES)](others, turn))
+def set_own_weight(others, turn):
+    """A little beside its value, so that no spike moves."""
+    synapse = of("rewarded")[-1]
+    assert synapse.source == 4
+    synapse.weight = synapse.weight - 1e-9
+
+
+def set_same_parameter(others, turn):
+    for name in "b", "idle":
+        if name in (defaults := nest.GetDefaults("rewarded")):
+            nest.SetDefaults("rewarded", {name: defaults[name] + 1e-15})
+
+
+@pytest.mark.parametrize("in_nestml", [False, True])
+@pytest.mark.parametrize("change", [set_own_weight, set_same_parameter])
+def test_a_change_within_a_type_leaves_its_other_weights(change, in_nestml):
+    assert learned(change, in_nestml) == pytest.approx(learned(nothing, in_nestml), rel=1e-11)
+
+
+def change_own_type(others, turn):
+    synapses = of("rewarded")
+    ends = np.add(synapses.source, synapses.target)
+    synapses.weight = wanted = np.array([0.0, 200.0, 30.0])[(ends + turn) % 3].tolist()
+    nest.SetDefaults("rewarded", {"A_plus": 0.1 * turn, "b": 0.01 * (turn % 3), "Wmax": 200.0 + 16 * turn**3})
+    assert synapses.weight == pytest.approx(wanted, abs=1e-12)
+
+
+def change_other_types(others, turn):
+    list(CHANGES.values())[turn % len(CHANGES)](others, turn)
+
+
+@pytest.mark.parametrize("layout", [{"threads": 2}, {"processes": 2}], ids=str)
+@pytest.mark.parametrize("change", [change_other_types, change_own_type])
+def test_the_reference_follows_such_changes(tmp_path, change, layout):
+    kernel.start(Options(out=tmp_path / "kept", run_options=layout))
+    learned(change)
     nest.ResetKernel()
     (model,) = tmp_path.glob("kept/*/model")
     reference = spikemux.reference(model / "model.toml", tmp_path / "plain", changes=model / "changes.log")
     run = spikemux.Run(model.parent)
     assert spikemux.compare(run, reference)
     assert run.report()["weights_digest"] == reference.report()["weights_digest"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2161")
-def test_a_set_weight_leaves_the_others_of_its_type():
-    def set_one(others, turn):
-        """To its own value, so that nothing else has a reason to move."""
-        synapse = of("rewarded")[-1]
-        synapse.weight = synapse.weight
-
-    assert learned(set_one) == pytest.approx(learned(nothing), rel=1e-9)

@@ -7,8 +7,8 @@ namespace spikemux::conversion {
 
 bool has_a_modulator(const StoredText& text);
 
-/// Whether the run's script, in one pause after its first step, changed weights or parameters of some type
-/// and left a type with a modulator alone.
-bool settled_an_unchanged_type(const StoredText& text);
+/// Whether the run has a modulator, and its script changed weights or parameters of any type after its first
+/// step.
+bool settled_a_modulator(const StoredText& text);
 
 }  // namespace spikemux::conversion

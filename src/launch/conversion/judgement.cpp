@@ -470,11 +470,11 @@ void add_mistakes_of_branches(const Path& folder, const StoredText& text, Manife
 /// Earlier releases had no modulators.
 void add_mistakes_of_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {
   constexpr std::string_view reason =
-      "in release 0.9.0, a script's change to one synapse type shifted the dopamine weights of another";
+      "in release 0.9.0, a script's change to synapses shifted the dopamine weights";
   if (!has_a_modulator(text)) return;
   const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
   if ((origin && origin->earlier_results.find(reason) != std::string::npos) ||
-      (manifest.has_changes() && settled_an_unchanged_type(text)))
+      (manifest.has_changes() && settled_a_modulator(text)))
     add_reason(reason, true, manifest);
 }
 

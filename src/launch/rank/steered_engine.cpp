@@ -272,7 +272,7 @@ void SteeredEngine::edit(ByteView text) {
   if (!is_valid([&] { read.emplace(model(), text); })) return;
   if (director_) director_->accept();
   sim::Edit& edit = read.value();
-  for (const SynapseType type : edit.changed_types()) engine().settle(type, passed_);
+  for (const auto& [type, renewed] : edit.changed_types()) engine().settle(type, passed_, &renewed);
   if (edit.needs_build()) return rebuild_for(edit);
   engine().change([&] { edit.apply(model()); }, edit.renewal());
 }

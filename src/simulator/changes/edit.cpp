@@ -188,7 +188,7 @@ void Edit::read_network(const Model& model) {
     if (!renewal_.synapse_types) keep_learned_ranges(network);
     type->transmitter = own.transmitter;
     own = *type;
-    changed_types_.insert(static_cast<SynapseType>(at + 1));
+    changed_types_.insert_or_assign(static_cast<SynapseType>(at + 1), own);
     renewal_.synapse_types = true;
   }
   read_individual_values(model, network);

@@ -2,6 +2,7 @@
 // edit_text.hpp has its form.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -22,7 +23,7 @@ class Edit {
   const Renewal& renewal() const { return renewal_; }
   const std::set<Restart>& restarts() const { return restarts_; }
   /// Those with new common parameters. A type with a modulator has no others.
-  const std::set<SynapseType>& changed_types() const { return changed_types_; }
+  const std::map<SynapseType, SynapseTypeSpec>& changed_types() const { return changed_types_; }
   /// The projections with a new gain. That leaves learned weights as they are.
   const std::vector<std::size_t>& reweighted() const { return reweighted_; }
   /// Whether the synapses must be built anew, since they, their weights or the grid of their sums differ.
@@ -44,7 +45,7 @@ class Edit {
   std::unique_ptr<Sections> sections_;
   Renewal renewal_;
   std::set<Restart> restarts_;
-  std::set<SynapseType> changed_types_;
+  std::map<SynapseType, SynapseTypeSpec> changed_types_;
   std::vector<std::size_t> reweighted_;
   bool changes_grid_ = false;
   bool rewires_ = false;

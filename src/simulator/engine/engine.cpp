@@ -247,11 +247,11 @@ class Engine::Impl final : public Replayer {
     make_deliverers();
   }
 
-  void settle(SynapseType type, Step passed) {
+  void settle(SynapseType type, Step passed, const SynapseTypeSpec* renewed) {
     if (network_.modulations().find(type) == nullptr) return;
     deliver_all();
     changed_ = true;
-    settle_modulated(network_, workers_, *neurons_.history(), type, passed);
+    settle_modulated(network_, workers_, *neurons_.history(), type, passed, renewed);
   }
 
   double read(SourceId neuron, const Recordable& what) { return neurons_.read(neuron, what); }
@@ -652,7 +652,9 @@ const Placement& Engine::own_placement() const { return impl_->placement(); }
 void Engine::change(const std::function<void()>& edit, const Renewal& renewal) {
   impl_->change(edit, renewal);
 }
-void Engine::settle(SynapseType type, Step passed) { impl_->settle(type, passed); }
+void Engine::settle(SynapseType type, Step passed, const SynapseTypeSpec* renewed) {
+  impl_->settle(type, passed, renewed);
+}
 double Engine::read(SourceId neuron, const Recordable& what) { return impl_->read(neuron, what); }
 SourceTrace Engine::trace_of(SourceId neuron, SynapseType type) { return impl_->trace_of(neuron, type); }
 void Engine::visit_learned(const SynapseChoice& choice, const LearnedVisitor& visit) {

@@ -128,8 +128,8 @@ class Engine final : public PortionedSimulation {
   const Placement& own_placement() const;
   /// Lets `edit` change the model, which must have `is_branch`, in what `renewal` names.
   void change(const std::function<void()>& edit, const Renewal& renewal);
-  /// Before that type's parameters or weights are changed, when all spikes up to that step have passed.
-  void settle(SynapseType type, Step passed);
+  /// Before that type's weights are set or it is `renewed`, when all spikes up to that step have passed.
+  void settle(SynapseType type, Step passed, const SynapseTypeSpec* renewed = nullptr);
 
   /// Of one of this process's neurons.
   double read(SourceId neuron, const Recordable& what);

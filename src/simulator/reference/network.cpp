@@ -62,7 +62,22 @@ Learned Network::drifted(const Synapse& synapse, const SynapseState& state, Step
   const Modulation& modulation = *modulations_.find(synapse.type);
   return stdp_->drift(present_type(synapse.type), modulation, state.trace,
                       std::max({from, state.trace.last_step, modulation.first()}), to, synapse.target,
-                      synapse.delay, learned);
+                      synapse.delay, learned, modulator_of(present_type(synapse.type)).value().range);
+}
+
+void Network::lead_to(Learned wanted, const SynapseTypeSpec& type, const Synapse& synapse,
+                      SynapseState& state) {
+  const Modulation& modulation = *modulations_.find(synapse.type);
+  const auto to_present = [&](Learned stored, WeightRange range) {
+    return stdp_.value().drift(type, modulation, state.trace,
+                               std::max(state.trace.last_step, modulation.first()), now_, synapse.target,
+                               synapse.delay, stored, range);
+  };
+  double& own = *adjacency_.own_of(state);
+  const Learned stored =
+      leading_to(wanted, {state.weight, own}, modulator_of(type).value().range, to_present);
+  state.weight = stored.weight;
+  own = stored.own;
 }
 
 double Network::present_weight(const Synapse& synapse, const SynapseState& state) {
@@ -70,22 +85,28 @@ double Network::present_weight(const Synapse& synapse, const SynapseState& state
   return drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}).weight;
 }
 
-void Network::catch_up(SynapseType type, Modulation& modulation, Step weights_step) {
+void Network::catch_up(SynapseType type, Modulation& modulation) {
   for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
     if (synapse.type != type) return;
     double& own = *adjacency_.own_of(state);
     const Learned learned = drifted(synapse, state, 0, passed_, {state.weight, own});
-    state.weight = drifted(synapse, state, passed_, weights_step, learned).weight;
+    state.weight = learned.weight;
     own = learned.own;
   });
   modulation.forget_until(passed_);
 }
 
-void Network::settle(SynapseType changed) {
+void Network::settle(SynapseType changed, const SynapseTypeSpec* renewed) {
   for (auto& [type, modulation] : modulations_) {
-    if (type != changed || modulation.is_settled()) continue;
-    catch_up(type, modulation, now_);
-    modulation.settle();
+    if (type != changed) continue;
+    if (modulation.first() < passed_) catch_up(type, modulation);
+    modulation.spare_until_last();
+    if (renewed == nullptr) continue;
+    for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
+      if (synapse.type != changed) return;
+      lead_to(drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}), *renewed, synapse,
+              state);
+    });
   }
 }
 
@@ -94,7 +115,7 @@ void Network::pass_until(Step step) {
     ++passed_;
     for (auto& [type, modulation] : modulations_) {
       if (Modulation::next_catch_up(model_.synapse_types[type], passed_) == passed_)
-        catch_up(type, modulation, passed_);
+        catch_up(type, modulation);
     }
     for (SynapseType type = 0; const SynapseTypeSpec& spec : model_.synapse_types) {
       if (spec.normalization && spec.normalization->has_round_in(passed_)) normalize(type);

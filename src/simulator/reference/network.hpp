@@ -36,7 +36,7 @@ class Network {
   void take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent);
   void set_weights(WeightEdit& edit);
   /// Before that, and before a synapse type is edited: see settle_modulated() in the engine.
-  void settle(SynapseType changed);
+  void settle(SynapseType changed, const SynapseTypeSpec* renewed = nullptr);
   /// Of a learning synapse, after the last step.
   double present_weight(const Synapse& synapse, const SynapseState& state);
 
@@ -62,9 +62,11 @@ class Network {
   void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);
   /// Takes the type's synapses to the step that has passed, and their weights on to `weights_step`.
-  void catch_up(SynapseType type, Modulation& modulation, Step weights_step);
+  void catch_up(SynapseType type, Modulation& modulation);
   Learned drifted(const Synapse& synapse, const SynapseState& state, Step from, Step to,
                   Learned learned) const;
+  /// Stores what makes a synapse of that type `wanted` in the present.
+  void lead_to(Learned wanted, const SynapseTypeSpec& type, const Synapse& synapse, SynapseState& state);
   /// Calls visit(source, synapse, state) for each one that has a state.
   template <class Visit>
   void for_each_state(Visit visit);

@@ -23,7 +23,7 @@ void Network::for_each_chosen(const SynapseChoice& choice, Visit visit) {
     for (const Synapse& synapse : adjacency_.synapses_of(source)) {
       const SourceId target = subset_[synapse.target];
       if (synapse.type == choice.type && choice.targets.contains(target))
-        visit(source, target, adjacency_.port_of(synapse), *state);
+        visit(source, target, synapse, *state);
       if (has_state(model_, grid_, synapse.type)) ++state;
     }
   }
@@ -34,21 +34,27 @@ void Network::find_own_models() {
   for (const auto& section : model_.synapse_values) {
     ValueFinder finder(*section);
     const SynapseModel& common = model_.synapse_types[section->choice.type].model;
-    for_each_chosen(section->choice, [&](SourceId source, SourceId target, Port port, SynapseState& state) {
-      const std::optional<std::size_t> row = finder.row_of(source, target, port);
-      if (!row) return;
-      SynapseModel& own = own_models_.try_emplace(&state, common).first->second;
-      for (const SynapseValues::Column& column : section->columns)
-        parameter_at(own, column.position) = column.at(*row);
-    });
+    for_each_chosen(
+        section->choice, [&](SourceId source, SourceId target, const Synapse& synapse, SynapseState& state) {
+          const std::optional<std::size_t> row = finder.row_of(source, target, adjacency_.port_of(synapse));
+          if (!row) return;
+          SynapseModel& own = own_models_.try_emplace(&state, common).first->second;
+          for (const SynapseValues::Column& column : section->columns)
+            parameter_at(own, column.position) = column.at(*row);
+        });
   }
 }
 
 void Network::set_weights(WeightEdit& edit) {
   settle(edit.choice().type);
-  for_each_chosen(edit.choice(), [&](SourceId source, SourceId target, Port port, SynapseState& state) {
-    edit.apply({source, target, port}, state.weight);
-  });
+  for_each_chosen(
+      edit.choice(), [&](SourceId source, SourceId target, const Synapse& synapse, SynapseState& state) {
+        const LearnedWeight key = {source, target, adjacency_.port_of(synapse)};
+        if (modulations_.find(synapse.type) == nullptr) return edit.apply(key, state.weight);
+        Learned wanted = drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)});
+        edit.apply(key, wanted.weight);
+        lead_to(wanted, present_type(synapse.type), synapse, state);
+      });
 }
 
 void Network::take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent) {

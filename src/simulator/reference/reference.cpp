@@ -114,7 +114,7 @@ class Course {
 
   void edit(ByteView text) {
     Edit edit(model(), text);
-    for (const SynapseType type : edit.changed_types()) network().settle(type);
+    for (const auto& [type, renewed] : edit.changed_types()) network().settle(type, &renewed);
     if (edit.needs_build()) {
       Model edited = model();
       edit.apply(edited);

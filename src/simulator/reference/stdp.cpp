@@ -37,9 +37,9 @@ void Stdp::note(Spike spike) {
 }
 
 Learned Stdp::drift(const SynapseTypeSpec& type, const Modulation& modulation, const SourceTrace& trace,
-                    Step from, Step to, SourceId target, Step delay, Learned synapse) const {
+                    Step from, Step to, SourceId target, Step delay, Learned synapse,
+                    WeightRange range) const {
   const RuleState state = declared_state(type).value();
-  const WeightRange range = state.modulator.value().range;
   for (auto spike = first_after(target, std::int64_t{from} - delay);
        trace.first != 0 && spike != spikes_[target].end(); ++spike) {
     const auto step = static_cast<Step>(spike->step + delay);
@@ -57,7 +57,9 @@ Learned Stdp::learn(const SynapseTypeSpec& type, const Modulation* modulation, c
                     Step step, SourceId target, Step delay, Learned synapse) const {
   if (modulation != nullptr) {
     const Step from = std::max(trace.last_step, modulation->first());
-    synapse = drift(type, *modulation, trace, from, step, target, delay, synapse);
+    const WeightRange range = modulator_of(type).value().range;
+    synapse = drift(type, *modulation, trace, from, step, target, delay, synapse, range);
+    if (from < step) synapse.weight = range.clamp(synapse.weight);
   }
   visit_pair_stdp(type, [&](const auto& rule) {
     synapse.weight = learn_by(rule, trace, step, target, delay, synapse.weight);

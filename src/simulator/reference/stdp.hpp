@@ -28,7 +28,7 @@ class Stdp {
   /// A synapse with a modulator, from the end of one step to that of another. Its source does not fire
   /// between.
   Learned drift(const SynapseTypeSpec& type, const Modulation& modulation, const SourceTrace& trace,
-                Step from, Step to, SourceId target, Step delay, Learned synapse) const;
+                Step from, Step to, SourceId target, Step delay, Learned synapse, WeightRange range) const;
 
  private:
   struct PastSpike {

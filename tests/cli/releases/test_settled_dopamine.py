@@ -1,11 +1,11 @@
-"""Release 0.9.0 shifted dopamine weights when a script changed another synapse type."""
+"""Release 0.9.0 shifted dopamine weights when a script changed any synapse type."""
 
 import shutil
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT, manifest_of
 
-REASON = "shifted the dopamine weights of another"
+REASON = "shifted the dopamine weights"
 LONGER = ("--duration", 60)
 
 
@@ -14,7 +14,7 @@ def stored_runs(lab):
     shutil.copytree(DATA / "dopamine-0.9.0", lab.path, dirs_exist_ok=True)
 
 
-@pytest.mark.parametrize("name", ["parameter", "weights", "parameter-branch"])
+@pytest.mark.parametrize("name", ["parameter", "weights", "parameter-branch", "both", "both-branch"])
 def test_a_touched_run_can_be_read_and_goes_on_only_when_accepted(lab, name):
     stored = lab.call("spikes", name).stdout
     assert lab.call("weights", name, "--synapse-type", "rewarded").stdout
@@ -28,6 +28,5 @@ def test_a_touched_run_can_be_read_and_goes_on_only_when_accepted(lab, name):
     assert manifest["judged_for"] == 5 and REASON in manifest["earlier_results"]
 
 
-@pytest.mark.parametrize("name", ["both", "both-branch"])
-def test_a_run_whose_script_changed_the_dopamine_type_too_goes_on_unasked(lab, name):
-    assert DOUBT not in lab.call("resume", name, *LONGER).stderr
+def test_a_run_whose_script_changed_nothing_goes_on_unasked(lab):
+    assert DOUBT not in lab.call("resume", "unchanged", *LONGER).stderr

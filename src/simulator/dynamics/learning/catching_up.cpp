@@ -13,7 +13,13 @@ CatchingUp::CatchingUp(const SynapseTypeSpec& type, double step_ms, const Modula
       modulation_(modulation),
       history_(history.impl()) {}
 
-Learned CatchingUp::between(Step from, Step to, const Ends& ends, Learned synapse) const {
+Learned CatchingUp::leading_to(Learned wanted, const Ends& ends, Learned stored) const {
+  return sim::leading_to(wanted, stored, range_, [&](Learned synapse, WeightRange range) {
+    return between(stored_step(ends.source), modulation_.last(), ends, synapse, range);
+  });
+}
+
+Learned CatchingUp::between(Step from, Step to, const Ends& ends, Learned synapse, WeightRange range) const {
   const SourceTrace& source = ends.source;
   const std::int64_t delay = ends.delay, seen = from - delay;
   const std::int64_t last =
@@ -24,13 +30,13 @@ Learned CatchingUp::between(Step from, Step to, const Ends& ends, Learned synaps
     for (const std::int32_t* spike = first_after(steps.data(), end, seen); spike != end && *spike <= last;
          ++spike) {
       const auto step = static_cast<Step>(*spike + delay);
-      modulation_.advance(synapse, std::exchange(from, step), step, range_);
+      modulation_.advance(synapse, std::exchange(from, step), step, range);
       const double trace =
           HWY_NAMESPACE::decayed(source.first, (step - source.last_step) * rule_.source_exponent);
       visit_declared(type_, [&](const auto& rule) { rule.at_target_spike(synapse, {trace}); });
     }
   }
-  modulation_.advance(synapse, from, to, range_);
+  modulation_.advance(synapse, from, to, range);
   return synapse;
 }
 

@@ -28,19 +28,27 @@ class CatchingUp {
   CatchingUp(const SynapseTypeSpec& type, double step_ms, const Modulation& modulation,
              const SpikeHistory& history);
 
+  WeightRange range() const { return range_; }
   /// The step that a stored synapse is of.
   Step stored_step(const SourceTrace& source) const {
     return std::max(source.last_step, modulation_.first());
   }
 
   /// From the end of step `from` to that of step `to`.
-  Learned between(Step from, Step to, const Ends& ends, Learned synapse) const;
-  /// A stored synapse's weight after the modulation's last step.
-  double present_weight(const Ends& ends, Learned stored) const {
-    return between(stored_step(ends.source), modulation_.last(), ends, stored).weight;
+  Learned between(Step from, Step to, const Ends& ends, Learned synapse) const {
+    return between(from, to, ends, synapse, range_);
   }
+  Learned present(const Ends& ends, Learned stored) const {
+    return between(stored_step(ends.source), modulation_.last(), ends, stored);
+  }
+  /// See the free function.
+  Learned leading_to(Learned wanted, const Ends& ends, Learned stored) const;
+  /// A stored synapse's weight after the modulation's last step.
+  double present_weight(const Ends& ends, Learned stored) const { return present(ends, stored).weight; }
 
  private:
+  Learned between(Step from, Step to, const Ends& ends, Learned synapse, WeightRange range) const;
+
   const SynapseTypeSpec& type_;
   SteppedRule rule_;
   WeightRange range_;

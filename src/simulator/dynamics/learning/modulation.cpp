@@ -49,7 +49,6 @@ void Modulation::extend(const SynapseTypeSpec& type, double step_ms, std::span<c
     level_ =
         (std::abs(level_) < tiny ? 0 : level_ * level_decay) + static_cast<double>(count) * rule.increment;
   }
-  is_settled_ = false;
 }
 
 void Modulation::append(Point point, bool begins_segment) {
@@ -65,11 +64,12 @@ void Modulation::forget_until(Step step) {
   for (Point& point : points_) point.segment -= segments;
 }
 
-void Modulation::settle() {
-  for (std::vector<Point>* points : {&points_, &ends_}) {
-    for (Point& point : *points) point.integral = 0;
-  }
-  is_settled_ = true;
+Step Modulation::pass_spared(Learned& synapse, Step from, Step to, WeightRange range) const {
+  if (to <= from || range.clamp(synapse.weight) == synapse.weight) return from;
+  const Step reached = std::min(to, spared_until_);
+  advance_within(synapse, from, reached, any_weight);
+  if (reached == spared_until_) synapse.weight = range.clamp(synapse.weight);
+  return reached;
 }
 
 const Modulation::Point* Modulation::pass_segments(Learned& synapse, const Point& from, std::uint32_t until,
@@ -86,6 +86,10 @@ void Modulation::save(ByteWriter& out) const {
   out.varint(first_);
   out.put(level_);
   out.varint(is_falling_ ? 1 : 0);
+  if (spared_until_ > first_) {
+    out.varint(0);  // Release 0.9.0 refuses this, as a course without points.
+    out.varint(spared_until_);
+  }
   out.varint(points_.size());
   for (std::uint32_t segment = 0; const Point& point : points_) {
     out.put(point.integral);
@@ -98,7 +102,11 @@ void Modulation::load(ByteReader& in) {
   first_ = static_cast<Step>(in.varint());
   level_ = in.get<double>();
   is_falling_ = in.varint() != 0;
-  const std::size_t points = in.count(2 * sizeof(double));
+  std::size_t points = in.count(2 * sizeof(double));
+  if (points == 0) {
+    spared_until_ = static_cast<Step>(in.varint());
+    points = in.count(2 * sizeof(double));
+  }
   if (points == 0) throw FormatError("a modulator's stored course is empty");
   points_.clear();
   while (points_.size() < points) {
@@ -107,6 +115,26 @@ void Modulation::load(ByteReader& in) {
       throw FormatError("a modulator's decay is out of range");
     append({integral, std::abs(decay)}, decay < 0 && !points_.empty());
   }
+}
+
+Learned leading_to(Learned wanted, Learned stored, WeightRange range, const ToPresent& to_present) {
+  constexpr int rounds = 4;  // The first is exact for an affine rule, but for its rounding.
+  constexpr double least_slope = 1e-6;
+  for (int round = 0; round < rounds; ++round) {
+    const double own = to_present(stored, range).own, miss = wanted.own - own;
+    if (miss == 0) break;
+    const double slope = (to_present({stored.weight, stored.own + miss}, range).own - own) / miss;
+    if (!(std::abs(slope) > least_slope)) break;
+    stored.own += miss / slope;
+  }
+  if (to_present(stored, range).weight == wanted.weight) return stored;
+  stored.weight = wanted.weight;
+  for (int round = 0; round < rounds; ++round) {
+    const double miss = wanted.weight - to_present(stored, any_weight).weight;
+    if (miss == 0) break;
+    stored.weight += miss;
+  }
+  return stored;
 }
 
 Modulations::Modulations(const Model& model) {

@@ -10,6 +10,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <limits>
 #include <map>
 #include <span>
 #include <vector>
@@ -47,12 +49,31 @@ class Modulation {
   void extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts);
   /// Once all synapses are caught up to that step.
   void forget_until(Step step);
-  /// Once their weights are, moreover, those of last().
-  void settle();
-  bool is_settled() const { return is_settled_; }
+  /// A script's weights are those of last(), so what is stored for them may lie beyond a bound. Such a weight
+  /// is not clipped before that step, except at its source's spike.
+  void spare_until_last() { spared_until_ = last(); }
 
   /// Takes a synapse through the time after step `from`, up to step `to`, if that is later.
   void advance(Learned& synapse, Step from, Step to, WeightRange range) const {
+    if (from < spared_until_) [[unlikely]]
+      from = pass_spared(synapse, from, to, range);
+    advance_within(synapse, from, to, range);
+  }
+
+  /// For advance() on vectors: the points from first() on, and the step from which on they share a segment
+  /// and spare no weight.
+  const Point* points() const { return points_.data(); }
+  Step start_of_plain_steps() const {
+    const auto in_last = std::ranges::lower_bound(points_, ends_.size(), {}, &Point::segment);
+    return std::max(spared_until_, first_ + static_cast<Step>(in_last - points_.begin()));
+  }
+
+  void save(ByteWriter& out) const;
+  /// Throws FormatError.
+  void load(ByteReader& in);
+
+ private:
+  void advance_within(Learned& synapse, Step from, Step to, WeightRange range) const {
     if (to <= from) return;
     const Point* start = &points_[from - first_];
     const Point& end = points_[to - first_];
@@ -61,18 +82,8 @@ class Modulation {
       start = pass_segments(synapse, *start, end.segment, range);
     move(synapse, *start, end, range);
   }
-
-  /// For advance() on vectors: the points from first() on, and the step from which on they share a segment.
-  const Point* points() const { return points_.data(); }
-  Step start_of_last_segment() const {
-    return first_ + (std::ranges::lower_bound(points_, ends_.size(), {}, &Point::segment) - points_.begin());
-  }
-
-  void save(ByteWriter& out) const;
-  /// Throws FormatError.
-  void load(ByteReader& in);
-
- private:
+  /// Returns the step that the synapse has reached.
+  Step pass_spared(Learned& synapse, Step from, Step to, WeightRange range) const;
   static void move(Learned& synapse, const Point& from, const Point& to, WeightRange range) {
     const double own_at_start = synapse.own / from.decay;
     synapse.weight = range.clamp(synapse.weight + own_at_start * (to.integral - from.integral));
@@ -86,10 +97,18 @@ class Modulation {
   Step first_ = 0;
   double level_;
   bool is_falling_ = false;  // the integral, in the last segment
-  bool is_settled_ = false;
+  Step spared_until_ = 0;
   std::vector<Point> points_ = {Point()};  // from first_ on
   std::vector<Point> ends_;                // of all segments but the last
 };
+
+inline constexpr WeightRange any_weight = {-std::numeric_limits<double>::infinity(),
+                                           std::numeric_limits<double>::infinity()};
+
+/// Takes a stored synapse through the held steps, to the script's present.
+using ToPresent = std::function<Learned(Learned stored, WeightRange range)>;
+/// What to store, so that a synapse is `wanted` in the present. One that is so already stays as it is.
+Learned leading_to(Learned wanted, Learned stored, WeightRange range, const ToPresent& to_present);
 
 /// Those of all types that have a modulator.
 class Modulations {

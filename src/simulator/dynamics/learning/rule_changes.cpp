@@ -93,7 +93,7 @@ class RulePass {
   }
 
   /// Modulation::advance() for the columns' synapses.
-  HWY_NOINLINE void advance(const Steps& froms, const Steps& tos, std::size_t size) {
+  HWY_NOINLINE void advance(const Steps& froms, const Steps& tos, std::size_t size, bool delivers) {
     const WeightRange range = rule_.state.modulator.value().range;
     const V low = hn::Set(d, range.low), high = hn::Set(d, range.high);
     const auto clamp = [&](V weight) SPIKEMUX_INLINE_LAMBDA {
@@ -112,7 +112,7 @@ class RulePass {
       hn::Store(place_of(&tos[i]), places, &ends[i]);
     }
     const Modulation::Point* points = modulation_->points();
-    const V last_segment = hn::Set(d, modulation_->start_of_last_segment());
+    const V first_plain = hn::Set(d, modulation_->start_of_plain_steps());
     std::array<std::uint8_t, stride> crossing;
     std::size_t crossings = 0;
     for (std::size_t i = 0; i < size; i += lanes) {
@@ -123,7 +123,7 @@ class RulePass {
           d, [&](std::size_t lane) { return points + ends[i + lane]; }, integral, decay);
       const V from = hn::Load(d, &froms[i]), weight = hn::Load(d, &columns_.weights[i]),
               own = hn::Load(d, &columns_.owns[i]);
-      const auto moves = hn::Lt(from, hn::Load(d, &tos[i])), is_early = hn::Lt(from, last_segment);
+      const auto moves = hn::Lt(from, hn::Load(d, &tos[i])), is_early = hn::Lt(from, first_plain);
       const auto is_plain = hn::AndNot(is_early, moves);
       const V own_at_start = own / decay_before;
       hn::Store(hn::IfThenElse(is_plain, clamp(clamp(weight) + own_at_start * (integral - integral_before)),
@@ -137,7 +137,7 @@ class RulePass {
       if (i >= size) break;
       Learned synapse = {columns_.weights[i], columns_.owns[i]};
       modulation_->advance(synapse, static_cast<Step>(froms[i]), static_cast<Step>(tos[i]), range);
-      columns_.weights[i] = synapse.weight;
+      columns_.weights[i] = delivers ? range.clamp(synapse.weight) : synapse.weight;
       columns_.owns[i] = synapse.own;
     }
   }
@@ -189,7 +189,7 @@ class RulePass {
       hn::Store(hn::IfThenElseZero(hn::Gt(step, caught_up), hn::Load(d, traces)), d, traces);
     }
     scatter(tos.data(), keys, size, room_.steps);
-    advance(froms, tos, size);
+    advance(froms, tos, size, false);
   }
 
   /// slow_trace(i, key) points to the target's slow trace at the round's i-th pairing.
@@ -304,7 +304,7 @@ class RulePass {
       spread(room_.spans.data(), first, size, froms.data(), tos.data());
       for (std::size_t i = 0; i < size; i += lanes)
         hn::Store(hn::Max(hn::Load(d, &froms[i]), hn::Load(d, &room_.steps[first + i])), d, &froms[i]);
-      advance(froms, tos, size);
+      advance(froms, tos, size, true);
     }
     columns_.pass_source_spikes(*batch_.synapses.type, size);
 #if HWY_TARGET <= HWY_AVX3

@@ -62,14 +62,19 @@ void visit_chosen(Network& network, Workers& workers, const SpikeHistory& histor
   const std::optional<CatchingUp> modulated = catching_up_of(network, history, choice.type);
   for_each_chosen(network, workers, choice, [&](Worker worker, const ChosenSynapse& each) {
     WeightInRecord& stored = network.stores()[each.row_type].learned(each.slot)[0];
-    const double present =
-        !modulated
-            ? stored.value
-            : modulated->present_weight(
-                  {network.trace_of(each.row_type, each.row), each.position, each.delay}, learned_at(stored));
-    double weight = present;
-    visit(worker, {each.row.source, each.target, each.port, each.delay}, weight);
-    if (!modulated || weight != present) stored.value = weight;
+    const LearningSynapse synapse = {each.row.source, each.target, each.port, each.delay};
+    if (!modulated) {
+      double weight = stored.value;
+      visit(worker, synapse, weight);
+      stored.value = weight;
+      return;
+    }
+    const CatchingUp::Ends ends = {network.trace_of(each.row_type, each.row), each.position, each.delay};
+    const Learned present = modulated->present(ends, learned_at(stored));
+    Learned wanted = present;
+    visit(worker, synapse, wanted.weight);
+    if (wanted.weight != present.weight)
+      store(modulated->leading_to(wanted, ends, learned_at(stored)), stored);
   });
 }
 

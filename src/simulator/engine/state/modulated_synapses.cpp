@@ -5,9 +5,9 @@
 namespace spikemux::sim {
 namespace {
 
-/// Takes the type's synapses to `step`, and their weights on to `weights_step`.
+/// Takes the type's synapses to `step`, from where `renewed` is to lead them to the same present.
 void bring_forward(Network& network, Workers& workers, const SpikeHistory& history, SynapseType type,
-                   Step step, Step weights_step) {
+                   Step step, const std::optional<CatchingUp>& renewed = {}) {
   const CatchingUp catching_up = catching_up_of(network, history, type).value();
   LearningRows rows(network, all_slices, type);
   workers.run([&](Worker worker) {
@@ -16,8 +16,7 @@ void bring_forward(Network& network, Workers& workers, const SpikeHistory& histo
       for (std::size_t i = 0; i < row.targets.size(); ++i) {
         const CatchingUp::Ends ends = {*row.trace, row.targets[i], row.delays[i]};
         Learned synapse = catching_up.between(from, step, ends, learned_at(row.weights[i]));
-        if (weights_step > step)
-          synapse.weight = catching_up.between(step, weights_step, ends, synapse).weight;
+        if (renewed) synapse = renewed->leading_to(catching_up.present(ends, synapse), ends, synapse);
         store(synapse, row.weights[i]);
       }
     });
@@ -60,18 +59,23 @@ std::optional<CatchingUp> catching_up_of(Network& network, const SpikeHistory& h
 void catch_up(Network& network, Workers& workers, const SpikeHistory& history, Step step) {
   for (auto& [type, modulation] : network.modulations()) {
     if (Modulation::next_catch_up(network.model().synapse_types[type], step) != step) continue;
-    bring_forward(network, workers, history, type, step, step);
+    bring_forward(network, workers, history, type, step);
     modulation.forget_until(step);
   }
 }
 
 void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, SynapseType changed,
-                      Step passed) {
+                      Step passed, const SynapseTypeSpec* renewed) {
   for (auto& [type, modulation] : network.modulations()) {
-    if (type != changed || modulation.is_settled()) continue;
-    bring_forward(network, workers, history, type, passed, modulation.last());
-    modulation.forget_until(passed);
-    modulation.settle();
+    if (type != changed) continue;
+    if (modulation.first() < passed) {
+      bring_forward(network, workers, history, type, passed);
+      modulation.forget_until(passed);
+    }
+    modulation.spare_until_last();
+    if (renewed == nullptr) continue;
+    bring_forward(network, workers, history, type, passed,
+                  CatchingUp(*renewed, network.model().step_ms, modulation, history));
   }
 }
 

@@ -25,10 +25,9 @@ std::optional<CatchingUp> catching_up_of(Network& network, const SpikeHistory& h
 /// Makes the catch-ups that are due after that step.
 void catch_up(Network& network, Workers& workers, const SpikeHistory& history, Step step);
 
-/// Before a script changes that type's parameters or weights: catches its synapses up to the step that has
-/// `passed`, but gives them the weights of the neurons' step, as the script reads them. The held spikes then
-/// act on the weights only from that step on, so no other type may be settled with it.
+/// Before a script sets that type's weights, or gives it the parameters of `renewed`: catches its synapses up
+/// to the step that has `passed`. New parameters leave them as they are in the script's present.
 void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, SynapseType changed,
-                      Step passed);
+                      Step passed, const SynapseTypeSpec* renewed);
 
 }  // namespace spikemux::sim
