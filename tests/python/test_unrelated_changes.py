@@ -1,10 +1,12 @@
 """A script's change leaves the weights that follow a modulator alone, unless it concerns them."""
 
+import random
 from pathlib import Path
 
 import numpy as np
 import pytest
 import spikemux
+from live_scripts import kill_a_rank, start
 from single_calls import fresh_kernel  # noqa: F401
 from spikemux import nest
 from spikemux.nest import kernel
@@ -119,3 +121,17 @@ def test_the_reference_follows_such_changes(tmp_path, change, layout):
     run = spikemux.Run(model.parent)
     assert spikemux.compare(run, reference)
     assert run.report()["weights_digest"] == reference.report()["weights_digest"]
+
+
+def test_a_recovery_keeps_weights_that_were_set_to_a_bound(tmp_path):
+    def change_and_kill(others, turn):
+        change_own_type(others, turn)
+        if turn in (3, 6):
+            kill_a_rank(random.Random(turn))
+
+    expected = learned(change_own_type)
+    start(tmp_path, processes=2, checkpoint_every=3)
+    assert learned(change_and_kill) == expected
+    nest.ResetKernel()
+    (manifest,) = tmp_path.glob("*/run.json")
+    assert spikemux.Run(manifest.parent).report()["recoveries"] > 0

@@ -1,5 +1,7 @@
 #include "simulator/dynamics/learning/modulation.hpp"
 
+#include <cmath>
+
 #include "simulator/numerics/math.hpp"
 
 namespace spikemux::sim {
@@ -131,8 +133,15 @@ Learned leading_to(Learned wanted, Learned stored, WeightRange range, const ToPr
   stored.weight = wanted.weight;
   for (int round = 0; round < rounds; ++round) {
     const double miss = wanted.weight - to_present(stored, any_weight).weight;
-    if (miss == 0) break;
+    if (miss == 0) return stored;
     stored.weight += miss;
+  }
+  // The sum may skip the wanted weight's last bit, which a script would see. The trace moves it more finely.
+  for (int exponent = -52; exponent <= -36; ++exponent) {
+    for (const double sign : {1.0, -1.0}) {
+      const Learned nudged = {stored.weight, stored.own + sign * std::ldexp(stored.own, exponent)};
+      if (to_present(nudged, range).weight == wanted.weight) return nudged;
+    }
   }
   return stored;
 }
