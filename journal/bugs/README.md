@@ -477,7 +477,7 @@ Older files say *host* both for a machine and for an application of the library.
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
-- [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) **Open:** a set dopamine weight shifts the others of its type
+- [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) A set dopamine weight shifts the others of its type
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
