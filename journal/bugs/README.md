@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [PyNEST scripts](#pynest-scripts) | 2 | 239 |
+| [PyNEST scripts](#pynest-scripts) | 1 | 240 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
@@ -477,7 +477,6 @@ Older files say *host* both for a machine and for an application of the library.
 ## PyNEST scripts
 
 - [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
-- [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) A set dopamine weight shifts the others of its type
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -717,6 +716,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2083](2083-a-neurons-port-1-was-taken-for-a-parrots.md) a neuron's port 1 was taken for a parrot's
 - [2084](2084-a-default-froze-generators.md) a default froze generators
 - [2160](2160-another-types-change-shifted-dopamine-weights.md) a change to another synapse type shifted dopamine weights
+- [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) a set dopamine weight shifts the others of its type
 
 ## Reading results
 
