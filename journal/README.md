@@ -222,7 +222,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | --- | --- | --- |
 | [waiting](waiting.md) | A machine delivers the frames that have come while it waits for the rest. | In part: [background-exchange](background-exchange.md), [balancing](balancing.md) |
 | [the-tail](the-tail.md) | This finds what makes the slowest intervals slow. Of its remedies, hubs remain for machines of one core. | In part: [balancing](balancing.md) |
-| [balancing](balancing.md) | Machines time themselves before the build, and move their shares later if that repays its cost. | |
+| [balancing](balancing.md) | Machines begin with shares that follow their cores, and move them later if that repays its cost. They used to time themselves first. | |
 | [binding](binding.md) | The rule for binding workers counts physical cores, and each worker touches its own memory first. | |
 | [taken-cores](taken-cores.md) | A rank builds for fewer workers while other programs keep some of its cores busy. | |
 

@@ -1,5 +1,7 @@
 # Balancing the load
 
+The calibration that this page begins with [is gone since 0.10.0](#the-end-of-the-calibration).
+
 ## The problem
 
 On virtual machines of one processor type, the slowest of 64 computed 1.7 to 2.2 times as long as the mean, and every
@@ -114,3 +116,25 @@ On 12 loopback machines, one was held until neurons moved, and then let go. It h
 | While it runs | The machines compare their computing times. Once a lasting difference has cost as much as a move would, and the rest of the run repays that too, they save, build their new shares and go on. |
 
 In 0.7.0, a move must also gain at least 10%.
+
+## The end of the calibration
+
+On virtual machines of equal speed it gave [shares from 0.48 to 1.38](faults-on-real-machines.md), which the runs kept for minutes. The first shares now follow each rank's cores, and nothing is timed before the build.
+
+| Option | Verdict |
+| --- | --- |
+| The best of many short samples | Not built. It was already the best of four. A host that steals time for the whole second fools any statistic, and a longer look predicted hardly better, as above. |
+| Timing during the build, which is long | Not built. A build does not wait for memory as deliveries do, and its result would need a second build. |
+| **The cores alone** | A fact that no disturbance changes. The judge follows real computing times after 15 s, and learned weights now [move beside the run](live-moves.md). |
+
+The price: a machine that is lastingly slow costs one move, and a run that is too short to repay it, or never saves, goes at that machine's pace. There the calibration had gained 3 to 15%, and a third with a robbed machine.
+A hub is now the first machine of its pool, and not the one that seemed fastest.
+
+`cortex_62k` ran for 4 s on four loopback machines of one core, in turns, on a computer with other load. Three busy loops shared the last core for the first 2 s. No run made a move, and all had one record.
+
+| | Shares | Built in, s | Simulated in, s |
+| --- | --- | ---: | ---: |
+| With the calibration, `e3aa33a9` | 0.56 to 1.37, 0.56 to 1.50, 0.69 to 1.19 | 8.2, 6.5, 7.1 | 30.0, 32.8, 28.5 |
+| Without | All 1.00, three times | 5.5, 6.3, 6.8 | 29.2, 29.6, 29.7 |
+
+So the shares are right, but the gain in time is within this computer's noise.

@@ -8,4 +8,4 @@
 
 **Fix.** The calibration takes the best of four rounds, and a move to equal shares needs no margin. See [shards](../shards.md#shares).
 
-**Test.** `Shares.EqualMachinesGetEqualOnesAfterACalibrationThatWasOff` in `tests/launch/shares_test.cpp`.
+**Test.** `Shares.EqualMachinesGetEqualOnesAfterUnevenOnes` in `tests/launch/shares_test.cpp`.

@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
-| [Starting and failing machines](#starting-and-failing-machines) | 2 | 107 |
+| [Starting and failing machines](#starting-and-failing-machines) | 2 | 108 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
 | [The library](#the-library) | 0 | 47 |
@@ -1083,6 +1083,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1825](1825-an-old-small-loss-hides-a-new-one.md) a small old loss hid a machine that became slow
 - [1890](1890-no-machine-takes-a-slow-ones-neurons.md) no machine takes a slow one's neurons
 - [2000](2000-a-start-with-spares-blames-them.md) a start with spares blamed them for lost state
+- [2220](2220-a-disturbed-start-gives-uneven-shares.md) a disturbed start gave equal machines uneven shares
 
 ## The Python package
 

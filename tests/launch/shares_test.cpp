@@ -242,13 +242,40 @@ TEST(Shares, ARecoveredMachineGetsItsShareBackAfterEachSlowSpell) {
   }
 }
 
-TEST(Shares, EqualMachinesGetEqualOnesAfterACalibrationThatWasOff) {
+TEST(Shares, EqualMachinesGetEqualOnesAfterUnevenOnes) {
   for (const Shares& first : {Shares{0.81, 1.18, 0.95, 1.06}, Shares{0.9, 1.1, 1, 1}}) {
     JudgedRun run(4, 0.2);
     run.begin_with(first);
     EXPECT_EQ(run.go_on(60, always(1)), 1);
     EXPECT_THAT(run.shares(), Each(1));
     EXPECT_EQ(run.go_on(5000, always(1)), 0);
+  }
+}
+
+TEST(Shares, OnlyFewerCoresOrALastingSlownessLeaveUnevenOnes) {
+  constexpr int always_slow = 1000;
+  struct Case {
+    Worker workers;  ///< The other machines have eight.
+    double slowness;
+    int slow_periods;  ///< From the start.
+    double first_share, last_share;
+    int moves;
+  };
+  const std::vector<Case> cases{
+      {8, 1, 0, 1, 1, 0},       {8, 2, 1, 1, 1, 0},       {8, 10, 1, 1, 1, 0},
+      {8, 2, 3, 1, 1, 0},       {8, 3, 10, 1, 1, 2},      {8, 2, always_slow, 1, 0.42, 1},
+      {4, 1, 0, 0.42, 0.42, 0}, {4, 3, 1, 0.42, 0.42, 0}, {2, 1, 0, 0.1, 0.1, 0}};
+  for (const Case& each : cases) {
+    SCOPED_TRACE(&each - cases.data());
+    std::vector<Capacity> ranks(8, capacity_of(8, 1.5));
+    ranks[0] = capacity_of(each.workers, 1.5);
+    JudgedRun run(8, 0.2);
+    run.begin_with(balance(machines_of(8, 8), ranks));
+    EXPECT_NEAR(run.shares()[0], each.first_share, 0.01);
+    const double usual = 8.0 / each.workers;
+    const int first_moves = run.go_on(each.slow_periods, always(usual * each.slowness));
+    EXPECT_EQ(first_moves + run.go_on(always_slow - each.slow_periods, always(usual)), each.moves);
+    EXPECT_NEAR(run.shares()[0], each.last_share, each.last_share == 1 ? 0 : 0.05);
   }
 }
 

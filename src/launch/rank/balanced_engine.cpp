@@ -5,10 +5,10 @@
 
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
-#include "launch/rank/calibration.hpp"
 #include "launch/rank/gather.hpp"
 #include "launch/rank/saved_changes.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/engine/plan/plan.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
 
@@ -31,6 +31,16 @@ Duration in_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
+/// Its computing time, for a usual rate and processor.
+Duration guess_interval(const sim::Model& model, const sim::EngineOptions& options, Rank processes,
+                        Worker workers) {
+  constexpr double rate_hz = 5;
+  constexpr double delivery_s = 8e-9;
+  const double synapses =
+      sim::plan(model, processes, workers, options, rate_hz).synapses / processes / workers;
+  return in_seconds(synapses * rate_hz * model.interval_steps * model.step_ms / 1000 * delivery_s);
+}
+
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
   total.update += part.update;
   total.deliver += part.deliver;
@@ -44,7 +54,8 @@ void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part)
 
 }  // namespace
 
-BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor)
+BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, RankWorkers& workers,
+                               Monitor& monitor)
     : job_(job),
       communicator_(communicator),
       workers_(workers),
@@ -130,8 +141,7 @@ void BalancedEngine::agree_on_shares() {
              reader.get<double>()};
 
   if (!all_fit(agreed_.shares)) {
-    drop_engine();  // the calibration takes as much memory as the wiring
-    agreed_ = calibrate();
+    agreed_ = first_shares();
     // An eviction changes no survivor's speed, and new shares would move more than the lost shards.
     const std::optional<Shares> former = shards_.former_shares();
     if (!job_.evicted.empty() && agreed_.hubs.empty() && former && all_fit(*former)) agreed_.shares = *former;
@@ -151,22 +161,16 @@ bool BalancedEngine::all_fit(const Shares& shares) {
   return all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] != 0;
 }
 
-BalancedEngine::NumberedShares BalancedEngine::calibrate() {
-  const Rank processes = communicator_.size();
-  const CalibrationSize size = calibration_size(model(), job_.settings.engine, processes, workers_.size());
-  const auto own_span = static_cast<std::uint64_t>(size.span.count());
-  const Duration span(all_reduce(communicator_, Channel::main, {own_span}, Reduction::max)[0]);
-  if (span == Duration()) return {agreed_.number + 1, equal_shares(processes)};
-  Calibration calibration(workers_, size.bytes_per_worker);
-  communicator_.barrier(Channel::main);  // Machines may share memory or cores, so all work at once.
-  const Capacity own{expected_cost(calibration.time_delivery(span), workers_.size()), job_.largest_share};
-  const std::vector<Capacity> ranks = gather(communicator_, own);
-  std::vector<Machine> hubs = pick_hubs(ranks, size.interval);
+// Nothing is timed here: a second does not tell a slow machine from a disturbed one. See
+// journal/balancing.md.
+BalancedEngine::NumberedShares BalancedEngine::first_shares() {
+  const std::vector<Capacity> ranks = gather(communicator_, capacity_of(workers_.most(), job_.largest_share));
+  std::vector<Machine> hubs = pick_hubs(ranks);
   Shares shares = balance(communicator_.machines(), ranks, hubs);
   return {agreed_.number + 1, std::move(shares), std::move(hubs)};
 }
 
-std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, Duration interval) {
+std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks) {
   const Machines& machines = communicator_.machines();
   if (job_.settings.routing != Routing::automatic || options_.compression == Compression::off) return {};
   std::array<Duration, 5> barriers{};
@@ -178,6 +182,8 @@ std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, 
   std::ranges::sort(barriers);
   const std::size_t workers_here =
       machines.ranks_on(machines.of(communicator_.rank())).size() * workers_.size();
+  const Duration interval =
+      guess_interval(model(), job_.settings.engine, communicator_.size(), workers_.size());
   const bool pays = hubs_pay(machines.count(), workers_here, barriers[barriers.size() / 2], interval);
   if (all_reduce(communicator_, Channel::main, {pays ? 1U : 0U}, Reduction::sum)[0] * 2 <= ranks.size())
     return {};
@@ -185,13 +191,6 @@ std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, 
   for (Machine machine = 0; machine < machines.count(); ++machine)
     costs.push_back(ranks[machines.ranks_on(machine).front()].cost);
   return choose_hubs(costs);
-}
-
-void BalancedEngine::drop_engine() {
-  if (!engine_) return;
-  if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-    monitor_.on_notice("moving neurons to balance the load");
-  forget_engine();
 }
 
 void BalancedEngine::forget_engine() {
@@ -203,7 +202,9 @@ void BalancedEngine::forget_engine() {
 
 void BalancedEngine::build(sim::EngineOptions options) {
   const TimePoint began = Clock::now();
-  drop_engine();
+  if (engine_ && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+    monitor_.on_notice("moving neurons to balance the load");
+  forget_engine();
   options_ = std::move(options);
   steps_ = 0;
   const Monitor::Building building(monitor_);

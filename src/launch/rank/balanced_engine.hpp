@@ -1,6 +1,6 @@
 // A rank's engine, built for the shares that the ranks agree on at the start of each epoch.
 //
-// With --shares auto on several machines, the first shares come from a calibration. The ranks then compare
+// With --shares auto on several machines, the first shares follow the ranks' cores. The ranks then compare
 // their computing times now and then. To move, they ask for a stop, which saves, and the next run() builds
 // the engine anew and loads that checkpoint. Only the shards that change their owner are sent. Where the
 // memory allows, their learned weights go ahead in a LiveMove. A restarted rank takes over the shares of the
@@ -11,6 +11,7 @@
 #include "launch/rank/kept_shards.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/rank/move_times.hpp"
+#include "launch/rank/rank_workers.hpp"
 #include "launch/rank/shares.hpp"
 #include "spikemux/live_move.hpp"
 
@@ -19,7 +20,7 @@ namespace spikemux::launch {
 class BalancedEngine final : public PortionedSimulation {
  public:
   /// Builds nothing before connect(). Keeps all four references.
-  BalancedEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor);
+  BalancedEngine(const Job& job, Communicator& communicator, RankWorkers& workers, Monitor& monitor);
 
   Digest connect() override;
   std::optional<Placement> placement() const override;
@@ -48,7 +49,7 @@ class BalancedEngine final : public PortionedSimulation {
   sim::EngineStats stats() const;
   /// The present engine's computing time for one step.
   Duration compute_per_step() const;
-  /// The time that the first engine's build took, with the calibration.
+  /// The time that the first engine's build took.
   Duration build_time() const { return first_build_time_; }
   /// An estimate of how long a move makes this rank stand: to save, build and load.
   Duration move_time() const { return move_time_; }
@@ -75,10 +76,9 @@ class BalancedEngine final : public PortionedSimulation {
   void go_back_for_wider_sums();
   void agree_on_shares();
   bool all_fit(const Shares& shares);
-  NumberedShares calibrate();
-  std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
+  NumberedShares first_shares();
+  std::vector<Machine> pick_hubs(std::span<const Capacity> ranks);
   sim::EngineOptions options_for(const NumberedShares& shares) const;
-  void drop_engine();
   void build(sim::EngineOptions options);
   Ballot advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void compare_times(Step step);
@@ -94,7 +94,7 @@ class BalancedEngine final : public PortionedSimulation {
 
   const Job& job_;
   Communicator& communicator_;
-  Workers& workers_;
+  RankWorkers& workers_;
   Monitor& monitor_;
   bool balances_;
   sim::EngineOptions options_;

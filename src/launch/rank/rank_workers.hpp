@@ -44,6 +44,9 @@ class RankWorkers final : public Workers {
     pool_->run_and_idle(job, waits);
   }
 
+  /// With those that other programs displace for the time being.
+  Worker most() const { return most_; }
+
   bool wants_figures(TimePoint now) const;
   void note(const Figures& figures, Step last_step, Duration move_time);
   bool is_change_due() const { return due_.has_value(); }

@@ -21,6 +21,9 @@ struct Capacity {
   double largest_share = 1;  ///< That its memory allows. At least 1.
 };
 
+/// What to expect of a rank before it has computed.
+inline Capacity capacity_of(Worker workers, double largest_share) { return {1.0 / workers, largest_share}; }
+
 /// The computing time for `share`, as a multiple of that for a share of 1.
 double work_of(double share);
 

@@ -70,7 +70,8 @@ class OpenWindows {
 
 }  // namespace
 
-SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor)
+SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, RankWorkers& workers,
+                             Monitor& monitor)
     : first_(job.model),
       job_(with_first_placement(job, communicator.size())),
       communicator_(communicator),

@@ -17,7 +17,7 @@ namespace spikemux::launch {
 class SteeredEngine final : public Simulation {
  public:
   /// Builds nothing before connect(). Keeps all four references.
-  SteeredEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor);
+  SteeredEngine(const Job& job, Communicator& communicator, RankWorkers& workers, Monitor& monitor);
 
   BalancedEngine& balanced() { return balanced_; }
   /// Gives them the intervals and the end that this run needs.

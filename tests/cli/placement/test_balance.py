@@ -1,16 +1,48 @@
 """--shares auto: a run moves neurons away from a slow machine, and its record does not change."""
 
 import json
+import os
 import re
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 from cluster import Cluster
 from gates import needs_gates
-from lab import ENDLESS, MOCKS, MODEL, SANITIZED, Lab, send
+from lab import ENDLESS, MOCKS, MODEL, SANITIZED, Command, Lab, send
 
 UNEVEN = MODEL.with_name("uneven.toml")
+
+
+def first_shares(lab: Lab, runs: list[Command]) -> list[float]:
+    runs[0].when_running()
+    runs[0].stop()
+    assert runs[1].end() == 3
+    return [float(share) for share in lab.report()["shares"].split(",")]
+
+
+def test_a_disturbed_start_gives_equal_machines_equal_shares(lab: Lab) -> None:
+    cluster = Cluster(lab, 2)
+    cores = [("taskset", "-c", str(core)) for core in sorted(os.sched_getaffinity(0))]
+    for _ in range(4):
+        thief = lab.enter_context(subprocess.Popen([*cores[-1], "sh", "-c", "while :; do :; done"]))
+        lab.callback(thief.kill)
+    # A run that never saves keeps its first shares.
+    words = ("run", UNEVEN, *ENDLESS, "--checkpoint-every", "never")
+    runs = [
+        lab.start(*words, "--out", folder, *cluster.host_options(each), folder=folder, through=cores[-each])
+        for each, folder in enumerate(cluster.folders)
+    ]
+    assert first_shares(lab, runs) == [1, 1]
+
+
+def test_a_machine_with_fewer_workers_begins_with_less(lab: Lab) -> None:
+    cluster = Cluster(lab, 2)
+    options = (*ENDLESS, "--threads", 2, "--checkpoint-every", "never")
+    runs = [cluster.run(each, *options, "--workers", 2 - each, model=UNEVEN) for each in cluster.all]
+    more, less = first_shares(lab, runs)
+    assert more > 1.2 and less < 0.8
 
 
 def test_a_slow_machine_gets_less_and_a_restarted_rank_takes_over_its_share(
@@ -53,7 +85,6 @@ def test_a_replacement_with_less_memory_makes_no_other_rank_grow(lab, monkeypatc
     with monkeypatch.context() as environment:
         environment.setenv("SPIKEMUX_VECTORS", "off")
         slow = cluster.run(1, *options, model=model)
-    # Only now does one get more, so that they begin alike whatever the calibration measures.
     slow.when_saved_again()
     fast.crash()
     with monkeypatch.context() as environment:
