@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "launch/folder/files/own_names.hpp"
+#include "launch/serving/packed_events.hpp"
 #include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
@@ -29,7 +30,7 @@ std::optional<Answer> AnswerReader::next() {
                 in.get<Verb>(),
                 static_cast<Reply>(entry->kind),
                 in.array<std::byte>()};
-  answer.body.assign(in.rest().begin(), in.rest().end());
+  answer.body = answer.kind == Reply::events ? unpack_events(in) : Bytes(in.rest().begin(), in.rest().end());
   if (answer.place.step != step_) return {};
   step_ = answer.step();
   return answer;
@@ -67,7 +68,7 @@ void AnswerFile::add(const Answer& answer) {
   out.put(answer.place.step);
   out.put(answer.verb);
   out.array(answer.question);
-  out.raw(answer.body);
+  answer.kind == Reply::events ? pack_events(answer.body, out) : out.raw(answer.body);
   sim::LogPlace after = end_;
   write(after.add(entry));
   end_ = after;

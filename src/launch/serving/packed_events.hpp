@@ -1,0 +1,14 @@
+// The events of an advance as answers.log has them: about 2 bytes for a spike, where the script gets up
+// to 24.
+#pragma once
+
+#include "spikemux/bytes.hpp"
+
+namespace spikemux::launch {
+
+/// Of a body that Outbound::gather_events() has made.
+void pack_events(ByteView events, ByteWriter& out);
+/// Spikes and summaries come back by step and neuron. Their order differs between layouts anyway.
+Bytes unpack_events(ByteReader in);
+
+}  // namespace spikemux::launch
