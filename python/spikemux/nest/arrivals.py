@@ -41,12 +41,19 @@ class Arrivals:
         columns = {name: values[is_due] for name, values in zip(names, field("value").T, strict=True)}
         return steps[is_due], columns | {"id": field("neuron")[:, 0][is_due].astype(int) + 1}
 
-    def pairs(self, recorder: str, first_step: int, last_step: int) -> NDArray[Any]:
-        """A weight_recorder's samples, two in a row. A recovery may have sent some twice."""
-        own = self._samples[self._by_recorder[recorder][1]]
-        own = own[(own["step"] >= first_step) & (own["step"] <= last_step)]
-        own = own[np.lexsort([own[key] for key in ("index", "neuron", "step")])]
-        return np.asarray(own[np.concatenate([[True], own[1:] != own[:-1]])[: len(own)]].reshape(-1, 2))
+    def pairs(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], ...]:
+        """A weight_recorder's steps, targets, senders and weights. A recovery may have sent some twice."""
+        samples, rows = self._samples, self._by_recorder[recorder][1]
+        places = samples["step"][rows].astype(np.int64) << 32 | samples["neuron"][rows]
+        order = np.argsort(places, kind="stable")  # Each rank's are in order, so this only merges them.
+        order = order[slice(*places.searchsorted([first_step << 32, last_step + 1 << 32], sorter=order))]
+        rows, places = rows[order], places[order]
+        keys = np.cumsum(np.diff(places, prepend=-1) != 0) << 32 | samples["index"][rows]
+        if (keys[1:] <= keys[:-1]).any():
+            firsts = np.unique(keys, return_index=True)[1]
+            rows, places = rows[firsts], places[firsts]
+        values, places = samples["value"], places[::2]  # An event is two samples in a row.
+        return places >> 32, places & 0xFFFFFFFF, values[rows[::2]].astype(int), values[rows[1::2]]
 
     @cached_property
     def _by_recorder(self) -> dict[str, tuple[list[str], NDArray[Any]]]:

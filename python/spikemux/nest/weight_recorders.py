@@ -53,11 +53,14 @@ def weight_events(
     names: list[str], record: Arrivals, first_step: int, last_step: int, nodes: Nodes, slice_steps: int
 ) -> Events:
     """Of one recorder's sections."""
-    pairs = np.concatenate([record.pairs(name, first_step, last_step) for name in names])
+    parts = [record.pairs(name, first_step, last_step) for name in names]
+    steps, targets, senders, weights = (
+        parts[0] if len(parts) == 1 else map(np.concatenate, zip(*parts, strict=True))
+    )
     events = {
-        "senders": nodes.nest_ids(pairs[:, 0]["value"].astype(int) + 1),
-        "steps": pairs[:, 0]["step"].astype(int),
-        "targets": nodes.nest_ids(pairs[:, 0]["neuron"].astype(int) + 1),
-        "weights": pairs[:, 1]["value"],
+        "senders": nodes.nest_ids(senders + 1),
+        "steps": steps,
+        "targets": nodes.nest_ids(targets + 1),
+        "weights": weights,
     }
     return in_slices(events, events["senders"], slice_steps)
