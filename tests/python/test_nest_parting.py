@@ -345,7 +345,7 @@ def cut_synapses(count):
         nest.Connect(neurons, neurons, "one_to_one", model)
     nest.Simulate(10)
     for synapse in nest.GetConnections(synapse_model="static_synapse"):
-        synapse.weight = 0.0
+        synapse.weight = [0.0]  # A number would be stored at once.
 
 
 @pytest.mark.parametrize("end", [die, kill_the_job])
@@ -365,7 +365,7 @@ def test_weights_tells_of_lost_changes_in_a_run_that_has_not_been_resumed(tmp_pa
         nest.Connect(neurons := nest.Create("iaf_psc_exp", 101), neurons, "one_to_one")
         nest.Simulate(10)
         for synapse in nest.GetConnections():
-            synapse.weight = 0.0
+            synapse.weight = [0.0]
         die()
 
     done = attempt("weights", run_killed(script, tmp_path), "--synapse-type", "static_synapse")

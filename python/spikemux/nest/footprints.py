@@ -13,7 +13,7 @@ from .devices import Devices
 from .neurons import Neurons
 from .new_state import NewState
 from .nodes import Ids, Nodes
-from .patches import Patch
+from .patches import NeuronPatch, Patch
 
 # The script itself applies a recorder's other values to the events.
 METER_KEYS = ("record_from", "interval", "origin", "start", "stop")
@@ -21,7 +21,7 @@ METER_KEYS = ("record_from", "interval", "origin", "start", "stop")
 
 def footprint_of_set(nodes: Nodes, ids: Ids, given: list[Any], state: NewState) -> Patch | list[Any]:
     """With these dicts."""
-    if patch := Patch.before_set(nodes, ids, given, state):
+    if patch := NeuronPatch.before_set(nodes, ids, given, state):
         return patch
     keys = {key for each in given if hasattr(each, "items") for key, _ in each.items()}
     found: list[Any] = []

@@ -209,6 +209,12 @@ class Kernel:
         """Whether it joins neurons, and the program has it."""
         return link.joins_neurons and link.step < self.settings.step
 
+    def whole_projections_of(self, link: Link) -> list[int] | None:
+        """The positions of a built link's, if each has all of its overrides and no other link's."""
+        wiring = self._description.wiring
+        assert wiring is not None
+        return self.memo.get("whole projections", [wiring], wiring.whole_projections).get(link)
+
     def is_dormant(self, link: Link) -> bool:
         """NEST passes no spike through a new one until its slice has ended. The program builds it then."""
         return link.joins_neurons and self.passed_step < link.step

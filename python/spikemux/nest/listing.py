@@ -68,6 +68,10 @@ class Listing:
             )
         return self._drawn.get(link, link)
 
+    def known(self, link: Link) -> Link | None:
+        """The same, if nothing must be drawn for it."""
+        return self._drawn.get(link, link if link.is_listed else None)
+
     def snapshot(self, link: Link, sources: Ids, targets: Ids) -> Snapshot | None:
         """None if the link can be listed whole, or has learned."""
         if (

@@ -198,10 +198,9 @@ class LiveRun:
     def leave_patch(self, patch: Patch) -> None:
         """The same, in a time that does not grow with the changes before it."""
         step, parting = self._settings.step, self._parting_edit
-        if not (text := patch.text(parting.arrays_at(step))):
+        if (text := patch.text(self._latest, parting.arrays_at(step))) == "":
             return
-        is_in_run = any(each["name"] == patch.population.name for each in self._latest["population"])
-        if not (self._is_in_step and is_in_run and parting.extend(step, text)):
+        if not (self._is_in_step and text and parting.extend(step, text)):
             self.leave_changes()
 
     def _unsent_changes(self) -> str | None:

@@ -1,14 +1,16 @@
-"""A `set` of some neurons' numbers, as sections that can be added to the end of any edit.
+"""A small `set`, such as of some neurons' numbers, as sections that can be added to the end of any edit.
 
 So a loop of such calls need not work out the whole edit after each.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ..model import Table
 from ..toml_text import format_value
 from .neurons import Neurons
 from .new_state import NewState
@@ -16,13 +18,21 @@ from .nodes import Ids, Nodes
 from .parameters import Parameter
 
 
-class Patch:
+class Patch(ABC):
+    __slots__ = ()
+
+    @abstractmethod
+    def text(self, latest: Table, arrays: set[tuple[Neurons, str]]) -> str | None:
+        """After the call, even one that has raised. None if a run with the `latest` model cannot take it."""
+
+
+class NeuronPatch(Patch):
     def __init__(self, population: Neurons, places: NDArray[Any], keys: list[str], state: NewState) -> None:
         self.population, self._places, self._keys, self._state = population, places, keys, state
         self._before = [self._numbers(key) for key in keys]
 
     @classmethod
-    def before_set(cls, nodes: Nodes, ids: Ids, tables: list[Any], state: NewState) -> "Patch | None":
+    def before_set(cls, nodes: Nodes, ids: Ids, tables: list[Any], state: NewState) -> "NeuronPatch | None":
         """None if the call may reach more than numbers of a part of one population."""
         population = nodes.creation_of(ids.item(0))
         if len(tables) > 1 or not isinstance(population, Neurons) or len(ids) >= population.size:
@@ -38,8 +48,8 @@ class Patch:
                 return None
         return cls(population, ids - population.first_node, list(tables[0]), state)
 
-    def text(self, arrays: set[tuple[Neurons, str]]) -> str:
-        """After the call, even one that has raised. It adds to the parameters that are known as `arrays`."""
+    def text(self, latest: Table, arrays: set[tuple[Neurons, str]]) -> str | None:
+        """It adds to the parameters that are known as `arrays`."""
         population, text = self.population, ""
         for key, before in zip(self._keys, self._before, strict=True):
             if (numbers := self._numbers(key)) == before:
@@ -53,7 +63,11 @@ class Patch:
                 arrays.add((population, key))
                 others = np.delete(population.values[key], self._places)
                 text += f"others = {others.item(0)}\n" if (others == others[0]).all() else ""
-        return text
+        return (
+            text
+            if not text or any(each["name"] == population.name for each in latest["population"])
+            else None
+        )
 
     def _numbers(self, key: str) -> dict[int, float]:
         """By place. Of the state, only those that the script has set."""

@@ -20,6 +20,10 @@ class Ratio:
     steps: tuple["Ratio", ...] = ()
     exact: tuple[NDArray[Any], NDArray[Any]] | None = None
 
+    @property
+    def is_one(self) -> bool:
+        return self.as_gain() is None
+
     def times(self, weights: NDArray[Any]) -> NDArray[Any]:
         scaled = weights
         for step in self.steps or (self,):

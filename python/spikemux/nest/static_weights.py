@@ -13,7 +13,7 @@ from .kernel import Kernel
 from .links import Link, Scaling
 from .listing import Snapshot
 from .nodes import Ids
-from .overrides import Block, pairs_with, with_block
+from .overrides import Block, Singles, pairs_with, with_block
 from .parameters import Parameter
 from .ratio import ratio_between
 
@@ -21,14 +21,23 @@ MOST_SET_ONE_BY_ONE = 1_000_000  # Of one link. Every process reads them as text
 
 
 def weights_of(kernel: Kernel, link: Link) -> NDArray[Any]:
-    """The last link's are kept, since a loop may read them one by one. So they must not be changed."""
+    """The last link's are kept, since a loop may read them one by one. So they must be neither
+    changed nor kept.
+    """
+    if type(link) is Link and len(link.overrides) == 1 and type(link.overrides[0]) is Singles:
+        return link.overrides[0].sheet.weights
     if isinstance(link, Snapshot):
         link.scaling, link.overrides = link.whole.scaling, link.whole.overrides
     if link.learns and link.joins_neurons and kernel.passed_step > 0:
         kernel.require_results()
     listed = kernel.listing.listed_for_bounds(link)
-    inputs = link, listed, listed.sources, listed.value("weight"), link.scaling, link.overrides
-    return kernel.memo.get("weights", inputs, lambda: link.weights_now(kernel.listing.listed(link)))
+    return kernel.memo.get(
+        "weights", _inputs(link, listed), lambda: link.weights_now(kernel.listing.listed(link))
+    )
+
+
+def _inputs(link: Link, listed: Link) -> tuple[object, ...]:
+    return link, listed, listed.sources, listed.value("weight"), link.scaling, link.overrides
 
 
 def set_all(kernel: Kernel, link: Link, weight: float) -> None:
@@ -46,7 +55,14 @@ def set_all(kernel: Kernel, link: Link, weight: float) -> None:
 def set_between(kernel: Kernel, link: Link, sources: Ids, targets: Ids, weight: float) -> None:
     _require_overrides(kernel, link)
     block = Block(kernel.nodes.present(sources), kernel.nodes.present(targets), weight)
+    listed = kernel.listing.known(link)
+    before = listed and kernel.memo.known("weights", _inputs(link, listed))
     link.overrides = with_block(link.overrides, block)
+    if (
+        listed and before is not None
+    ):  # Or a loop that reads and sets would apply all earlier blocks each time.
+        weights = np.where(block.among(listed.sources, listed.targets), weight, before)
+        kernel.memo.get("weights", _inputs(link, listed), lambda: weights)
 
 
 def set_rows(kernel: Kernel, link: Link, rows: Any, weights: Any) -> None:

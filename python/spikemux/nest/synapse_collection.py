@@ -33,6 +33,7 @@ from .links import Link
 from .listing import Snapshot
 from .nodes import Ids
 from .removals import are_left
+from .single_weights import SingleWeight
 from .status import Status, refusal
 
 MOST_PRINTED = 34
@@ -134,6 +135,22 @@ class Found:
             values[key] = weights.item(order.rows.item(position))
         self.is_read[position] = True
         return values
+
+    def set_one(self, position: int, given: Any) -> bool:
+        """Likewise. False if it has done nothing."""
+        if type(given) is not dict or len(given) != 1 or "weight" not in given:
+            return False
+        kernel, order = self.living_kernel, self.order
+        link = self.parts[order.parts.item(position)][0]
+        if any(each.cuts is not kernel.connector.removals.of(each.link) for each in self.asked):
+            return False
+        if not (change := SingleWeight.before_set(kernel, link, order.rows.item(position), given["weight"])):
+            return False
+        if not self.is_read.item(position):
+            self.require_known(np.array([position]), np.zeros(1))
+        with changing_model(lambda: change):
+            change.make()
+        return True
 
     def require_known(self, positions: NDArray[Any], labels: NDArray[Any]) -> None:
         """Before these positions go or get values, which are equal where their labels are."""
@@ -320,8 +337,14 @@ class SynapseCollection:
 
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
-        with changing_model():
-            self._set_given(one_of(params, kwargs))
+        given = one_of(params, kwargs)
+        if (
+            self._chosen is None
+            or len(self._chosen) != 1
+            or not self._found.set_one(self._chosen.item(), given)
+        ):
+            with changing_model():
+                self._set_given(given)
 
     def _set_given(self, given: Any) -> None:
         self._require_present()

@@ -159,6 +159,14 @@ class Wiring:
             for each, rows, keys in self._projections
         ]
 
+    def whole_projections(self) -> dict[Link, list[int]]:
+        """Their positions, for the links that are neither bundled nor split by their rows."""
+        positions = defaultdict(list)
+        for at, (each, rows, _) in enumerate(self._projections):
+            if isinstance(each, Link) and isinstance(rows, slice):
+                positions[each].append(at)
+        return positions
+
     def _scaling_keys(self, link: Link, rows: Any) -> Table:
         keys: Table = {"gain": link.gain.as_gain()}
         if link.overrides:

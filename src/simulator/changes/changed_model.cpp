@@ -7,6 +7,7 @@
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/rewiring.hpp"
+#include "simulator/changes/single_weights.hpp"
 #include "simulator/changes/variants.hpp"
 #include "simulator/changes/weight_edit.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
@@ -124,6 +125,26 @@ void apply_gains(toml::table& edit, std::span<const SynapseTypeSpec> types, toml
   }
 }
 
+void apply_single_weights(const Table& edit, toml::table& document) {
+  const auto projections = sections_of(document, "projection");
+  const SingleWeights singles(edit, projections.size());
+  for (const std::size_t at : singles.projections()) {
+    const auto before = (*projections[at])["gain"]["script"];
+    toml::table gain =
+        before.is_table() ? *before.as_table() : toml::table{{"from", 1.0}, {"to", before.value_or(1.0)}};
+    const SetWeights merged = singles.merged_with(read_gain(Field(gain, "gain")).set, at);
+    toml::array sources, targets, weights;
+    for (std::size_t row = 0; row < merged.weights.size(); ++row) {
+      sources.push_back(merged.sources[row].first);
+      targets.push_back(merged.targets[row].first);
+      weights.push_back(merged.weights[row]);
+    }
+    gain.insert_or_assign(
+        "set", toml::array{toml::table{{"source", sources}, {"target", targets}, {"weight", weights}}});
+    projections[at]->insert_or_assign("gain", toml::table{{"script", gain}});
+  }
+}
+
 /// Calls note(type, magnitude) for the Wmax of single synapses.
 template <class Note>
 void note_own_bounds(toml::table& document, std::span<const SynapseTypeSpec> types, Note note) {
@@ -172,6 +193,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
     note_own_bounds(edit, types, note_range);
     apply(edit, document);
     apply_gains(edit, types, document, changed);
+    apply_single_weights({edit, edit_name}, document);
     if (!changes_types) continue;
     for (std::size_t type = 0; type < types.size(); ++type) note_range(type, learned_range(types[type]));
     types = synapse_types_in(document, step_ms);

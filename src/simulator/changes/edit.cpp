@@ -4,6 +4,7 @@
 
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/changes/rewiring.hpp"
+#include "simulator/changes/single_weights.hpp"
 #include "simulator/changes/variants.hpp"
 #include "simulator/dynamics/groups/neuron_group.hpp"
 #include "simulator/dynamics/input/grid_change.hpp"
@@ -147,7 +148,7 @@ Edit::Edit(const Model& unedited, ByteView text)
   const Model& model = sections_->model;
   const Table& table = sections_->table;
   table.allow_only({"order", "restart", "synapse_type", "synapse_values", "population", "projection",
-                    "stimulus", "recorder", "values", "state", "ending", "variants"});
+                    "stimulus", "recorder", "values", "state", "ending", "variants", "weights"});
   for_each_ending(table, model.stimuli.size(), [&](std::size_t at, const Table& ending) {
     const Step stop = read_window(ending, model.step_ms).second;
     if (stop < model.stimuli[at].settings.start) ending.get("stop").must_be("at least start");
@@ -158,7 +159,7 @@ Edit::Edit(const Model& unedited, ByteView text)
   renewal_.stimuli = sections_->stimuli.changes() || !sections_->endings.empty();
   renewal_.recorders = sections_->recorders.changes();
   if (rewires_ || table.find("synapse_type") || table.get("order").table().find("synapse_values") ||
-      table.find("population") || table.find("projection") || table.find("values"))
+      table.find("population") || table.find("projection") || table.find("values") || table.find("weights"))
     read_network(model);
   read_restarts(model);
   const std::optional<Model>& edited = sections_->network;
@@ -207,6 +208,13 @@ void Edit::read_network(const Model& model) {
   reweighted_ = SectionOrder(table, "projection", model.projections.size()).replaced();
   for (std::size_t nth = 0; nth < gains.size(); ++nth)
     take_gain(gains[nth], network, network.projections[reweighted_[nth]]);
+  const SingleWeights singles(table, model.projections.size());
+  for (const std::size_t at : singles.projections()) {
+    Gain gain = network.projections[at].gain;
+    gain.set = {singles.merged_with(gain.set, at)};
+    network.projections[at] = with_gain(network, network.projections[at], gain);
+    if (std::ranges::find(reweighted_, at) == reweighted_.end()) reweighted_.push_back(at);
+  }
   if (needs_build()) static_cast<void>(InputGrid(network));
   check_neurons(network);
   // Later messages must name a place that the user still has.
