@@ -64,8 +64,8 @@ def saving(harness: Harness, size: float, options: tuple[object, ...]) -> list[F
     return [figure("delivery", run.report["synaptic_events"], run.cost)]
 
 
-def resumed(harness: Harness, file: Path, folder: Path) -> list[Figure]:
-    cost = harness.execute(harness.spikemux, "resume", folder, "--duration", 300)
+def resumed(harness: Harness, file: Path, folder: Path, *options: object) -> list[Figure]:
+    cost = harness.execute(harness.spikemux, "resume", folder, "--duration", 300, *options)
     run = Run(file, folder, cost, json.loads((folder / "report.json").read_text()))
     harness.check(run)
     return [figure("synapse", run.report["synapses"], cost)]

@@ -16,6 +16,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import cases
+import learning_cases
 import library_cases
 import model_cases
 import python_cases
@@ -24,6 +25,7 @@ from harness import TOP, Figure, Harness, Lacking, WrongAnswer
 CASES = {
     **model_cases.CASES,
     **cases.CASES,
+    **{f"Learning, {name}": case for name, case in learning_cases.CASES.items()},
     **{f"Python, {name}": case for name, case in python_cases.CASES.items()},
     **{f"Library, {name}": case for name, case in library_cases.CASES.items()},
 }
@@ -53,7 +55,7 @@ def others(args: argparse.Namespace) -> dict[str, dict[str, Path]]:
     if args.earlier:
         program, package = args.earlier
         found["Earlier"] = {"spikemux": program, "yardstick": program, "package": package}
-    return found | ({"NEST": {"package": args.nest}} if args.nest else {})
+    return found | ({"NEST": {"package": args.nest, "python": args.nest_python}} if args.nest else {})
 
 
 def times_of(args: argparse.Namespace, who: str, name: str, is_large: bool, rows: int) -> list[str]:
@@ -100,6 +102,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--nest", type=Path, help="the folder that has PyNEST, to time the scripts in NEST too"
     )
+    parser.add_argument("--nest-python", type=Path, default=sys.executable, help="the interpreter for that")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--size", type=float, default=1, help="a factor on all inputs")
     parser.add_argument("--repeats", type=int, default=1, help="most commands' best of so many counts")

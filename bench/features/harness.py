@@ -71,6 +71,7 @@ class Harness:
     is_large: bool
     earlier: Path | None = None  # A release that wrote another format.
     package: Path = TOP / "python"  # The folder that has `spikemux`, or NEST's `nest`.
+    python: Path = Path(sys.executable)  # For NEST.
 
     def __post_init__(self) -> None:
         self._numbers = count()
@@ -86,7 +87,7 @@ class Harness:
     def pynest(self) -> tuple[object, ...]:
         """The command that runs a script."""
         if (self.package / "nest").exists():
-            return (sys.executable,)
+            return (self.python,)
         return sys.executable, "-m", "spikemux.nest", "--threads", self.threads
 
     def execute(self, *command: object) -> Cost:

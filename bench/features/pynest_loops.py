@@ -36,7 +36,10 @@ class Network:
         background, self.stimulus = (
             nest.Create("poisson_generator", params={"rate": hz}) for hz in (21000.0, 0.0)
         )
-        for generator, targets in ((background, neurons), (self.stimulus, self.excitatory[:1000])):
+        for generator, targets in (
+            (background, neurons),
+            (self.stimulus, self.excitatory[: min(1000, len(self.excitatory))]),
+        ):
             nest.Connect(generator, targets, syn_spec={"weight": 20.0, "delay": 1.5})
         if has_readers:
             self.readers = nest.Create("iaf_psc_exp", 20)
@@ -89,12 +92,26 @@ class Network:
         for each in self.static_inputs[:20]:
             each.weight += self.rng.uniform()
 
+    def game(self) -> None:
+        """As in an agent whose moves are read from spikes, and whose input is one train at a time."""
+        for each in self.trains:
+            each.spike_times = []
+        self.trains[int(self.rng.integers(20))].spike_times = [nest.biological_time + 1]
+        self.synapses()
+        self.recorder.n_events = 0
+
     def recorders(self) -> None:
         self.own_recorders[int(self.rng.integers(1000))].get("n_events")
 
     @cached_property
     def static_inputs(self) -> Any:
         return nest.GetConnections(target=self.readers)
+
+    @cached_property
+    def trains(self) -> Any:
+        generators = nest.Create("spike_generator", 20)
+        nest.Connect(generators, self.excitatory[:20], "one_to_one", {"weight": 20.0, "delay": 1.5})
+        return generators
 
     @cached_property
     def own_recorders(self) -> Any:
@@ -121,6 +138,7 @@ LOOPS = (
     "image",
     "pixel",
     "synapses",
+    "game",
     "recorders",
 )
 
@@ -128,14 +146,16 @@ LOOPS = (
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--loops", nargs="+", choices=LOOPS, default=list(LOOPS))
-    parser.add_argument("--neurons", type=int, default=20_000, help="at least 1,250")
+    parser.add_argument("--neurons", type=int, default=20_000, help="at least 1,250 for most loops")
     parser.add_argument("--indegree", type=int, default=2000)
     parser.add_argument("--calls", type=int, default=20)
     parser.add_argument("--call-ms", type=float, default=20)
     given = parser.parse_args()
     nest.verbosity = nest.VerbosityLevel.ERROR
     for name in given.loops:
-        network = Network(given.neurons, given.indegree, name in ("weights", "normalise"), name == "synapses")
+        network = Network(
+            given.neurons, given.indegree, name in ("weights", "normalise"), name in ("synapses", "game")
+        )
         times = []
         nest.Simulate(100)
         for _ in range(given.calls):

@@ -8,6 +8,7 @@ from typing import Any
 import nest
 import numpy as np
 import pynest_calls
+import pynest_learning
 import pynest_space
 from harness import Stopwatch, expect
 from pynest_parts import FIRING_ONCE, driven_neurons, recorder_of, relayed
@@ -143,7 +144,7 @@ def multimeter(samples: int) -> None:
 
 def main(action: str, count: str, threads: str) -> None:
     nest.set(verbosity=nest.VerbosityLevel.ERROR, local_num_threads=int(threads))
-    (vars(pynest_calls) | vars(pynest_space) | globals())[action](int(count))
+    (vars(pynest_calls) | vars(pynest_learning) | vars(pynest_space) | globals())[action](int(count))
 
 
 if __name__ == "__main__":

@@ -11,8 +11,8 @@ from functools import partial
 from pathlib import Path
 
 import networks
-from cases import NEURONS, USER, plastic, record, sampled_run
-from harness import Case, Figure, Harness, Lacking, Run
+from cases import NEURONS, USER, figure, plastic, record, sampled_run
+from harness import Case, Figure, Harness, Lacking, Run, expect
 
 PYNEST_USER = Path(__file__).with_name("pynest_user.py")
 
@@ -66,20 +66,16 @@ def free_ports(count: int) -> int:
     raise Lacking("free ports")
 
 
-def on_two_machines(harness: Harness, size: float) -> list[Figure]:
-    """Both are this one, and each has half of the threads."""
+def two_machines(harness: Harness) -> tuple[object, ...]:
+    """The options for them. Both are this one."""
     secret, first = harness.new_path(), free_ports(20)
     secret.touch(0o600)
     secret.write_text(secrets.token_hex())
-    half = replace(harness, threads=max(1, harness.threads // 2), repeats=1)
-    cluster = (
-        "--hosts",
-        f"127.0.0.1:{first},127.0.0.1:{first + 10}",
-        "--secret-file",
-        secret,
-        "--timeout",
-        60,
-    )
+    return "--hosts", f"127.0.0.1:{first},127.0.0.1:{first + 10}", "--secret-file", secret, "--timeout", 60
+
+
+def on_two_machines(harness: Harness, size: float) -> list[Figure]:
+    half, cluster = replace(harness, threads=max(1, harness.threads // 2), repeats=1), two_machines(harness)
     user = (PYNEST_USER, "simulate_with_new_input", max(1, round(200 * size)), harness.threads)
     commands = [(*half.pynest(), *cluster, "--host-index", index, *user) for index in (0, 1)]
     with ThreadPoolExecutor(1) as pool:
@@ -87,6 +83,15 @@ def on_two_machines(harness: Harness, size: float) -> list[Figure]:
         figures = timed(half, "call", *commands[0])
         serving.result()
     return figures
+
+
+def going_on(harness: Harness, size: float) -> list[Figure]:
+    """A kept script is started again, and makes one call more."""
+    calls, command = max(1, round(1000 * size)), (*harness.pynest(), "--out", harness.new_path(), PYNEST_USER)
+    first = harness.execute(*command, "closed_loop", calls, harness.threads)
+    again = harness.execute(*command, "closed_loop", calls + 1, harness.threads)
+    expect(again.output.startswith(first.output), "it has got other answers")
+    return [figure("call, kept", calls, first), figure("call, again", calls, again)]
 
 
 SCRIPTS = {
@@ -108,6 +113,21 @@ SCRIPTS = {
     "short Simulates, new amplitudes for 500 generators": ("loop_over_amplitudes", "call", 100),
     "short Simulates, new potentials": ("loop_over_potentials", "neuron set", 2_000_000),
     "lesions": ("lesions", "synapse and lesion", 40_000_000),
+    "Learning, Vogels": ("learn_by_vogels", "synapse", 4_000_000),
+    "Learning, triplet": ("learn_by_triplets", "synapse", 4_000_000),
+    "Learning, dopamine": ("learn_by_dopamine", "synapse", 4_000_000),
+    "Learning, normalization": ("learn_with_normalization", "synapse", 4_000_000),
+    "Learning, weight_recorder": ("record_weights", "event", 400_000),
+    "Learning, a new lambda for all": ("set_all_lambdas", "synapse and call", 40_000_000),
+    "Learning, a new lambda for each": ("set_each_lambda", "synapse and call", 1_000_000),
+    "Learning, single static weights": ("set_single_weights", "set", 40_000),
+    "Learning, static weights by GetConnections": ("set_weights_by_pair", "set", 2000),
+    "Learning, single learned weights": ("set_single_learned_weights", "set", 4000),
+    "Learning, Connect after Simulate": ("connect_late", "synapse and call", 40_000_000),
+    "Learning, Disconnect after Simulate": ("disconnect_late", "synapse and call", 40_000_000),
+    "Learning, Create after Simulate": ("create_late", "synapse and call", 40_000_000),
+    "Learning, many Connects between Simulates": ("connect_often", "call", 300),
+    "Learning, many Disconnects between Simulates": ("disconnect_often", "call", 300),
     "sources with gaps": ("connect_with_gaps", "synapse", 40_000_000),
     "expressions": ("connect_by_expressions", "synapse", 40_000_000),
     "receptor ports": ("connect_to_ports", "synapse", 40_000_000),
@@ -126,6 +146,8 @@ CASES: dict[str, Case] = {
     "to_neo": reading("to_neo", "neuron", recurrent),
     "stats": reading("read_stats", "spike", record),
     "weights": reading("read_weights", "row", learned),
+    "Learning, weights onto 10 neurons": reading("read_chosen_weights", "synapse", learned),
+    "Learning, weight_histogram": reading("read_histogram", "synapse", learned),
     "traces": reading("read_traces", "sample", sampled_run),
     "run from edge arrays": partial(running, action="run_edges", unit="synapse", count=10_000_000),
     "run from many sections": partial(running, action="run_sections", unit="projection", count=10_000),
@@ -134,5 +156,6 @@ CASES: dict[str, Case] = {
         f"PyNEST, {name}": partial(script, action=action, unit=unit, count=count)
         for name, (action, unit, count) in SCRIPTS.items()
     },
+    "Learning, going on with a kept script": going_on,
     "a script on two machines, with new input": on_two_machines,
 }

@@ -47,6 +47,23 @@ def read_stats(folder: str) -> None:
     expect(count == run.report()["spikes"], "spikes are missing")
 
 
+def read_chosen_weights(folder: str) -> None:
+    """The work is all synapses."""
+    run = spikemux.Run(folder)
+    watch = Stopwatch()
+    rows = run.weights("t0", targets=range(1, 11))
+    watch.report(run.report()["synapses"])
+    expect(len(rows) == 10_000 and rows["target"].max() == 10, "other synapses were chosen")
+
+
+def read_histogram(folder: str) -> None:
+    run = spikemux.Run(folder)
+    watch = Stopwatch()
+    counts = run.weight_histogram("t0").counts
+    watch.report(run.report()["synapses"])
+    expect(counts.sum() == run.report()["synapses"], "weights are missing")
+
+
 def read_weights(folder: str) -> None:
     run = spikemux.Run(folder)
     watch = Stopwatch()
