@@ -184,11 +184,19 @@ class StoredWeights {
     targets.begin(phase.spikes->steps(), past.step);
     targets.take(0, {}, *phase.spikes);
     RowReplayer replayer(model_, phase.sources, targets, *phase.spikes);
-    for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
-      for (std::size_t i = 0; i < lists[nth].size(); ++i) {
-        const Connection& each = lists[nth][i];
-        if (is_chosen(marks[nth], i) && is_in(past.needed, each.source))
-          replayer.add({type_, each.source, {&nth, 1}, {&each.delay, 1}, {&learned[nth][i]}});
+    // All targets take a window of sources in turn, so that the replayer works out a source's spikes only
+    // once.
+    std::vector<std::size_t> done(lists.size());
+    constexpr SourceId none = ~SourceId{0};
+    for (SourceId first = 0, next = none; first != none; first = std::exchange(next, none)) {
+      for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
+        const std::vector<Connection>& list = lists[nth];
+        std::size_t& i = done[nth];
+        for (; i < list.size() && list[i].source < std::uint64_t{first} + replay_window; ++i) {
+          if (is_chosen(marks[nth], i) && is_in(past.needed, list[i].source))
+            replayer.add({type_, list[i].source, {&nth, 1}, {&list[i].delay, 1}, {&learned[nth][i]}});
+        }
+        if (i < list.size()) next = std::min(next, list[i].source);
       }
     }
     replayer.finish();
