@@ -56,7 +56,7 @@ def set_between(kernel: Kernel, link: Link, sources: Ids, targets: Ids, weight: 
     _require_overrides(kernel, link)
     block = Block(kernel.nodes.present(sources), kernel.nodes.present(targets), weight)
     listed = kernel.listing.known(link)
-    before = listed and kernel.memo.known("weights", _inputs(link, listed))
+    before = kernel.memo.known("weights", _inputs(link, listed)) if listed else None
     link.overrides = with_block(link.overrides, block)
     if (
         listed and before is not None

@@ -23,8 +23,8 @@ ConnectionBatch WeightSetter::apply(ConnectionBatch batch) {
     const SourceId target = targets_[batch.targets[i]];
     const Population& population = population_of(model_, target);
     const std::uint32_t source_id = id_of(model_, batch.sources[i]);
-    for (const SetWeights& set : projection_.gain.set) {
-      const double* weight = find(set, source_id, population.id_of(target));
+    for (const SetWeights* set : sets_onto(population.id_of(target))) {
+      const double* weight = find(*set, source_id, population.id_of(target));
       if (weight == nullptr) continue;
       weights_[i] = static_cast<float>(*weight);
       if (!doubles_.empty())
@@ -37,9 +37,17 @@ ConnectionBatch WeightSetter::apply(ConnectionBatch batch) {
   return batch;
 }
 
+std::span<const SetWeights* const> WeightSetter::sets_onto(std::uint32_t target_id) {
+  if (std::exchange(last_target_id_, target_id) == target_id) return sets_;
+  sets_.clear();
+  for (const SetWeights& set : projection_.gain.set) {
+    if (set.are_columns || has(set.targets, target_id)) sets_.push_back(&set);
+  }
+  return sets_;
+}
+
 const double* WeightSetter::find(const SetWeights& set, std::uint32_t source_id, std::uint32_t target_id) {
-  if (!set.are_columns)
-    return has(set.targets, target_id) && has(set.sources, source_id) ? set.weights.data() : nullptr;
+  if (!set.are_columns) return has(set.sources, source_id) ? set.weights.data() : nullptr;
   const auto beside = [&](std::uint32_t id) {
     return set.sources.begin() +
            (std::ranges::lower_bound(set.targets, id, {}, &Ids::first) - set.targets.begin());

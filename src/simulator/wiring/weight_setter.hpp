@@ -19,6 +19,8 @@ class WeightSetter {
   ConnectionBatch apply(ConnectionBatch batch);
 
  private:
+  /// A script's loop may have made thousands of entries, of which few reach any one target.
+  std::span<const SetWeights* const> sets_onto(std::uint32_t target_id);
   const double* find(const SetWeights& set, std::uint32_t source_id, std::uint32_t target_id);
 
   const Model& model_;
@@ -26,6 +28,8 @@ class WeightSetter {
   std::span<const SourceId> targets_;
   Column<float> weights_;  // A batch is read in whole vectors.
   std::vector<double> doubles_;
+  std::uint32_t last_target_id_ = 0;                      // Ids count from 1.
+  std::vector<const SetWeights*> sets_;                   // that reach it
   std::unordered_map<const double*, std::size_t> turns_;  // by a pair's first weight
 };
 
