@@ -1,4 +1,4 @@
-"""A set of one static weight takes a short way, which must leave all as the general one does."""
+"""Single weights are read and set by short ways, which must leave all as the general one does."""
 
 import random
 
@@ -8,7 +8,9 @@ import spikemux
 import spikemux.nest as nest
 from live_scripts import no_program_is_left, start  # noqa: F401
 from spikemux.nest import live, static_weights
+from spikemux.nest.server import Server
 from spikemux.nest.single_weights import SingleWeight
+from spikemux.nest.synapse_collection import Found
 from spikemux.program import call
 from test_nest_parting import die, die_once_the_edit_is_sent, kill_the_job, log_in, run_killed
 
@@ -105,3 +107,66 @@ def test_a_kill_loses_none_in_a_loop_of_any_length(wiring, before, end, tmp_path
     assert spikemux.compare(plain, run) and spikemux.compare(branch, own_branch)
     weights = run.weights("static_synapse")
     assert np.array_equal(weights, plain.weights("static_synapse")) and 120 < weights["weight"].max() < 122
+
+
+def play_learned(model, sign, seed):
+    nest.ResetKernel()
+    draw, seen = random.Random(seed), []
+    neurons = nest.Create("iaf_psc_exp", 6, {"I_e": np.arange(900.0, 1500, 100)})
+    bound = {"Wmax": 50.0 * sign} if model == "stdp_synapse" else {}
+    for sources in (neurons[:4], neurons[2:]):
+        synapse = {"synapse_model": model, "weight": 9.0 * sign, **bound}
+        nest.Connect(sources, neurons, {"rule": "fixed_indegree", "indegree": 3}, synapse)
+    nest.Simulate(12)
+
+    def find(**ends):
+        (found := nest.GetConnections(**ends)).get("source")
+        return found
+
+    views = [find(), find(source=neurons[1:3]), find(target=neurons[4])]
+    for _ in range(60):
+        found, kind = draw.choice(views), draw.random()
+        if kind < 0.4:
+            for each in found[draw.randrange(len(found)) :]:
+                seen.append(each.weight)
+                each.weight = seen[-1] * draw.uniform(0.5, 1.5)
+        elif kind < 0.7:
+            try:
+                found[draw.randrange(len(found))].weight = draw.choice(
+                    [0.0, 3.5, -3.5, 7.0 * sign, 1e7 * sign]
+                )
+            except spikemux.SpikemuxError as error:
+                seen.append(str(error))
+        elif kind < 0.75:
+            found.weight = 4.0 * sign
+        elif kind < 0.85:
+            seen.append(found.weight)
+        else:
+            nest.Simulate(5)
+            seen.append(neurons.V_m)
+    views[0][0].weight = 0.1 * sign
+    views[0][1].weight = 0.05 * sign
+    nest.GetConnections(target=neurons[5]).disconnect()
+    return seen, nest.GetConnections().weight
+
+
+@pytest.mark.parametrize(
+    "model, sign", [("stdp_synapse", 1), ("stdp_synapse", -1), ("stdp_pl_synapse_hom", 1)]
+)
+def test_learned_weights_that_wait_act_as_if_they_were_sent_at_once(model, sign, monkeypatch):
+    start(None)
+    short = play_learned(model, sign, seed=sign)
+    monkeypatch.setattr(Found, "of_one", lambda *_: None)
+    monkeypatch.setattr(Found, "set_one", lambda _, position, weight, general_way: general_way())
+    assert play_learned(model, sign, seed=sign) == short
+
+
+def test_a_loop_over_learned_weights_makes_few_requests(monkeypatch):
+    start(None)
+    nest.Connect(neurons := nest.Create("iaf_psc_exp", 30), neurons, syn_spec="stdp_synapse")
+    nest.Simulate(5)
+    requests, real = [], Server.ask
+    monkeypatch.setattr(Server, "ask", lambda self, request: requests.append(1) or real(self, request))
+    for each in (found := nest.GetConnections()):
+        each.weight /= 2
+    assert set(found.weight) == {0.5} and len(requests) < 50

@@ -127,6 +127,8 @@ class Kernel:
         steps = Window(settings.step, settings.step + settings.steps_in(duration_ms, "the time to simulate"))
         if steps:
             preparation.check(steps)
+        if self.learned:
+            self.learned.singles.before_simulating()
         settings.seeding.lend(pending)
         self.settings.slice_steps = self.slice_steps
         harvest = self.recorders.harvest(
@@ -283,6 +285,8 @@ def current() -> Kernel:
 def changing_model(footprint: Callable[[], object] = object) -> Iterator[None]:
     """Around each call that may do so. One that raises may have done a part. See footprints.py."""
     run = (kernel := current()).kept_run
+    if kernel.learned:
+        kernel.learned.singles.before_change()
     before = footprint() if run else None
     try:
         yield

@@ -29,6 +29,7 @@ from .messages import (
 from .nodes import Ids, Nodes
 from .removals import Removals, are_left
 from .settings import Settings
+from .single_learned import SingleLearned
 from .value_sections import turns_of
 
 
@@ -65,6 +66,16 @@ class LearnedWeights:
         self._rivals: dict[Link, dict[int, list[Part]]] = {}
         self._set_links: set[Link] = set()
         self._pending: list[Request] = []
+        self.singles = SingleLearned(self._set_at_once)
+
+    def _set_at_once(self, link: Link, rows: NDArray[Any], weights: NDArray[Any]) -> None:
+        with self.setting():
+            self.set(link, rows, weights)
+
+    def gives_back_weights(self, link: Link) -> bool:
+        """Whether they are read just as they were set, and all pass the same checks."""
+        is_plain = not (link.rules.is_modulated or link.synapse.rules.definition)
+        return is_plain and len(self._rivals_of(whole_of(link))) == 1
 
     def were_set(self, link: Link) -> bool:
         return whole_of(link) in self._set_links
@@ -156,6 +167,7 @@ class LearnedWeights:
             )
 
     def _read(self, chosen: bytes, verb: int = READ_WEIGHTS) -> NDArray[Any]:
+        self.singles.send()
         kind = LEARNED if verb == READ_WEIGHTS else OWN_TRACE
         return np.frombuffer(self._run.read(Request(verb, chosen)), kind)
 

@@ -13,7 +13,7 @@ from . import static_weights
 from .catalog import OTHER_SYNAPSE_KEYS
 from .errors import NESTError, unaccessed, unsupported
 from .kernel import Kernel
-from .learned import whole_of
+from .learned import LearnedWeights, whole_of
 from .link_state import Reading, state_from_trace
 from .links import Link
 from .nodes import Ids
@@ -87,8 +87,7 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     if key == "receptor":
         return np.asarray(listed.column("receptor_type")[rows])
     if key == "weight":
-        learned = kernel.learned if _is_live(kernel, link) else None
-        if learned and (_has_learned(kernel, link) or learned.were_set(link)):
+        if learned := learned_of(kernel, link):
             return learned.get(link, rows)
         return np.asarray(static_weights.weights_of(kernel, link)[rows])
     if _is_in_types(kernel, link, key):
@@ -100,6 +99,12 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     return np.asarray(
         kernel.settings.delay_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
     )
+
+
+def learned_of(kernel: Kernel, link: Link) -> LearnedWeights | None:
+    """Unless the link's weights are still those of the model."""
+    learned = kernel.learned if _is_live(kernel, link) else None
+    return learned if learned and (_has_learned(kernel, link) or learned.were_set(link)) else None
 
 
 def static_weights_of(kernel: Kernel, link: Link) -> NDArray[Any] | None:

@@ -6,7 +6,6 @@ It leaves the link as `static_weights.set_rows` would. So it declines where that
 from dataclasses import replace
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
@@ -29,14 +28,12 @@ class SingleWeight(Patch):
         self._pair = sheet.rows_beside(row) if self._is_new else []
 
     @classmethod
-    def before_set(cls, kernel: Kernel, link: Link, row: int, weight: Any) -> "SingleWeight | None":
-        if type(weight) not in (float, np.float64) or not (
-            weight == 0 or 1 / LARGEST < abs(weight) < LARGEST
-        ):
+    def before_set(cls, kernel: Kernel, link: Link, row: int, weight: float) -> "SingleWeight | None":
+        if not (weight == 0 or 1 / LARGEST < abs(weight) < LARGEST):
             return None
         if (sheet := _sheet_of(kernel, link)) is None or sheet.listed >= MOST_SET_ONE_BY_ONE // 2:
             return None
-        change = cls(kernel, link, sheet, row, float(weight))
+        change = cls(kernel, link, sheet, row, weight)
         return None if change._is_new and change._might_give_a_factor() else change
 
     def _might_give_a_factor(self) -> bool:

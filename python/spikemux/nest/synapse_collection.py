@@ -37,6 +37,7 @@ from .single_weights import SingleWeight
 from .status import Status, refusal
 
 MOST_PRINTED = 34
+MOST_READ_AHEAD = 1 << 16
 
 
 class Asked:
@@ -79,6 +80,8 @@ class Found:
         self.asked = [each for each in asked if not each.link.learns or each.parts]
         self._query = query
         self._read_last: tuple[int, int, NDArray[Any] | None] = 0, -1, None  # See `of_one`.
+        self._ahead = range(0)  # The positions whose learned weights it has read last.
+        self._may_wait: set[Link] = set()  # For single sets.
 
     @property
     def living_kernel(self) -> Kernel:
@@ -130,27 +133,57 @@ class Found:
                     kernel.changes,
                     link_status.static_weights_of(kernel, self.parts[part][0]),
                 )
-            if (weights := self._read_last[2]) is None:
+            if (weights := self._read_last[2]) is not None:
+                values[key] = weights.item(order.rows.item(position))
+            elif (weight := self._learned_weight(kernel, part, position)) is not None:
+                values[key] = weight
+            else:
                 return None
-            values[key] = weights.item(order.rows.item(position))
         self.is_read[position] = True
         return values
 
-    def set_one(self, position: int, given: Any) -> bool:
-        """Likewise. False if it has done nothing."""
-        if type(given) is not dict or len(given) != 1 or "weight" not in given:
-            return False
+    def _learned_weight(self, kernel: Kernel, part: int, position: int) -> float | None:
+        link, order = self.parts[part][0], self.order
+        if not (kernel.learned and link.learns) or kernel.kept_run or isinstance(link, Snapshot):
+            return None
+        known = kernel.learned.singles.known(link)
+        if (row := order.rows.item(position)) not in known:
+            if not link_status.learned_of(kernel, link) or self.has_lost_some():
+                return None
+            goes_on = self._ahead.start <= position <= self._ahead.stop and len(known) > 0
+            size = min(max(len(known), 1) * 2, MOST_READ_AHEAD) if goes_on else 1
+            self._ahead = range(position, position + size)
+            rows = order.rows[position : position + size][order.parts[position : position + size] == part]
+            known.update(zip(rows.tolist(), kernel.learned.get(link, rows).tolist(), strict=True))
+        return known[row]
+
+    def has_lost_some(self) -> bool:
+        """Whether a Disconnect may have taken some since the GetConnections."""
+        removals = self.kernel.connector.removals
+        return bool(removals.by_link) and any(each.cuts is not removals.of(each.link) for each in self.asked)
+
+    def set_one(self, position: int, weight: float, general_way: Callable[[], None]) -> None:
         kernel, order = self.living_kernel, self.order
-        link = self.parts[order.parts.item(position)][0]
-        if any(each.cuts is not kernel.connector.removals.of(each.link) for each in self.asked):
-            return False
-        if not (change := SingleWeight.before_set(kernel, link, order.rows.item(position), given["weight"])):
-            return False
+        link, row = self.parts[order.parts.item(position)][0], order.rows.item(position)
+        if self.has_lost_some():
+            return general_way()
         if not self.is_read.item(position):
             self.require_known(np.array([position]), np.zeros(1))
-        with changing_model(lambda: change):
-            change.make()
-        return True
+        if kernel.learned and link in self._may_wait and kernel.learned.singles.hold(link, row, weight):
+            return None
+        if change := SingleWeight.before_set(kernel, link, row, weight):
+            with changing_model(lambda: change):
+                return change.make()
+        learned = (
+            None if kernel.kept_run or isinstance(link, Snapshot) else link_status.learned_of(kernel, link)
+        )
+        if not (learned and learned.gives_back_weights(link)):
+            return general_way()
+        self._may_wait.add(link)
+        if not learned.singles.hold(link, row, weight):
+            with learned.singles.sent_at_once(link, weight):
+                general_way()
+        return None
 
     def require_known(self, positions: NDArray[Any], labels: NDArray[Any]) -> None:
         """Before these positions go or get values, which are equal where their labels are."""
@@ -293,7 +326,7 @@ class SynapseCollection:
     def _have_gone(self) -> Iterator[bool]:
         """For each part, whether Disconnect has removed some of it since the GetConnections."""
         removals = self._kernel.connector.removals
-        if any(each.cuts is not removals.of(each.link) for each in self._found.asked):
+        if self._found.has_lost_some():
             yield from (not are_left(removals.of(link), *ends).all() for link, ends in self._ends())
 
     def _require_present(self) -> None:
@@ -338,13 +371,16 @@ class SynapseCollection:
     def set(self, params: Any = None, **kwargs: Any) -> None:
         """Takes a dict, keywords, or a dict for each connection."""
         given = one_of(params, kwargs)
-        if (
-            self._chosen is None
-            or len(self._chosen) != 1
-            or not self._found.set_one(self._chosen.item(), given)
-        ):
+
+        def general_way() -> None:
             with changing_model():
                 self._set_given(given)
+
+        weight: Any = given.get("weight") if type(given) is dict and len(given) == 1 else None
+        if type(weight) in (float, np.float64) and self._chosen is not None and len(self._chosen) == 1:
+            self._found.set_one(self._chosen.item(), float(weight), general_way)
+        else:
+            general_way()
 
     def _set_given(self, given: Any) -> None:
         self._require_present()
