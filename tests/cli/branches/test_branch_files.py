@@ -158,6 +158,27 @@ def test_a_lesion_and_a_factor_keep_each_other(lab, factor):
     assert weights(lab, "healed") == [15, 15]
 
 
+def test_a_lesion_in_a_file_undoes_no_factor_of_an_option(lab):
+    lab.call("run", write(lab, "m.toml", MODEL), "--out", "halved", "--set", "projection.0.gain=0.5")
+    write(lab, "cut.toml", f"{MODEL}gain.set = {LESION}\n")
+    command = ("branch", "halved", "--out", "cut", "--model", "cut.toml", "--duration", 2)
+    lab.call(*command, *keeping(lab.call(*command, expect=2).stderr))
+    assert weights(lab, "cut") == [0, 15]
+
+
+@pytest.mark.parametrize("seed", [(), ("--seed", 3)], ids=["plain", "seeded"])
+def test_a_file_drops_no_section_that_an_option_has_added(lab, seed):
+    meter = 'recorder=[{ name = "V", model = "multimeter", target = "E", record_from = ["V_m"] }]'
+    pulse = '\n[[stimulus]]\nmodel = "dc_generator"\ntarget = "E"\namplitude = 30\n'
+    lab.call("run", write(lab, "m.toml", MODEL), "--out", "origin", "--set", meter, *seed)
+    command = ("branch", "origin", "--out", "pulsed", "--duration", 5, "--model")
+    refusal = lab.call(*command, write(lab, "pulse.toml", MODEL + pulse), expect=2).stderr
+    assert "a copy of origin/model/model.toml" in refusal
+    lab.call(*command, write(lab, "copy.toml", text_of(lab, "origin") + pulse))
+    assert len(lab.call("traces", "pulsed", "--recorder", "V").stdout.splitlines()) == 1 + 2 * 5
+    assert ("seed = 3" in text_of(lab, "pulsed")) == bool(seed)
+
+
 def test_an_initial_value_in_an_option_sets_the_state_in_every_branch_with_a_file(lab):
     recorder = '[[recorder]]\nname = "V"\nmodel = "multimeter"\ntarget = "E"\nrecord_from = ["V_m"]\n'
     lab.call("run", write(lab, "m.toml", MODEL + recorder), "--out", 1)

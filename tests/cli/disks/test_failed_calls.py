@@ -217,6 +217,14 @@ def test_a_refused_resume_removes_no_file_that_it_failed_to_read(lab):
     sweep.fail_each(".json", calls=["open"])
 
 
+def test_a_failed_read_hides_no_gathered_folder(lab):
+    """Once `gather` has ended well, the manual lets the user remove the other folder."""
+    three_machines(lab, plain)
+    resume = ("resume", "disk/run0", "--duration", 130, "--hosts", "localhost")
+    sweep = Sweep(lab, "gather", "disk/run0", "disk/run1", folder="disk/run0", then=resume)
+    sweep.fail_each("run1/checkpoints", "run1/*.json", "run1/*.state", calls=["open"])
+
+
 @pytest.mark.parametrize("make", [twig, kept])
 def test_a_failed_read_gives_no_wrong_rates(lab, make):
     Sweep(lab, "stats", make(lab)).fail_each("run.json", "origin.toml", "recorded-before.toml", *LOG)

@@ -26,11 +26,12 @@ class Sweep:
     """All files that matter lie in `lab.path / "disk"`, which each try finds as it is now, like the witness.
 
     `words` are a reader's, unless they write the run in `folder`. With a `cluster`, its machines put their
-    number for `{}`, and the fault is on the machine `faulty`.
+    number for `{}`, and the fault is on the machine `faulty`. If they end well, the command `then` must too, and
+    the answer is what that leaves.
     """
 
-    def __init__(self, lab, *words, folder=None, cluster=None, faulty=0):
-        self.lab, self.faulty = lab, faulty
+    def __init__(self, lab, *words, folder=None, cluster=None, faulty=0, then=()):
+        self.lab, self.faulty, self.then = lab, faulty, then
         self.spell_of = "*"  # The calls that fail in a spell.
         self.unclear_stops = []
         self.disk, self.settings = lab.path / "disk", lab.path / "fault"
@@ -116,6 +117,8 @@ class Sweep:
         """The statuses, the answer and the messages."""
         if len(self.commands) == 1:
             done = self.lab.call(*self.commands[0], expect=None, env=os.environ | fault)
+            if self.then and done.returncode == 0:
+                self.lab.call(*self.then)
             return [done.returncode], self._results() | {"output": done.stdout}, done.stderr
         commands = [
             self.lab.start(*words, env=os.environ | (fault if each == self.faulty else {}))
