@@ -9,3 +9,5 @@
 **Fix.** `take_in` throws after a failed read, so no note is made, and the command stops with status 3. The search passes over only folders that are someone else's. A wrong note of 0.7.1 does no harm [any more](646-gathered-folders-are-not-asked-again.md).
 
 **Test.** `tests/cli/disks/test_failed_calls.py`: `a_failed_read_hides_no_copied_folder`.
+
+**Since 0.9.0,** only `gather` reads such a folder, and the test is `a_failed_read_hides_no_gathered_folder`.

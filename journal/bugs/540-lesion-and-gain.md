@@ -10,3 +10,5 @@
 The numbers of a ratio are no longer inherited one by one either, since a `from` of the origin could meet a `to` of the file.
 
 **Test.** `tests/cli/branches/test_branch_files.py`: `a_lesion_and_a_factor_keep_each_other`, and the drawn chains.
+
+**Since 0.9.0,** a file is [the whole model](../whole-model.md), and `branch` asks about the factor: `a_lesion_in_a_file_undoes_no_factor_of_an_option`.

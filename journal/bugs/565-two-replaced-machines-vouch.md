@@ -20,3 +20,5 @@ If they still run, successors that wait for a whole `--timeout` would end most c
 
 **Test.** `tests/cli/witness/test_replaced_machines.py`: `two_of_them_take_no_step_back` and `machines_that_were_replaced_one_by_one_do_not_vouch_for_each_other`. `tests/cli/test_barred_secrets.py` has the second fix.
 `two_of_them_take_no_step_back_even_with_the_old_secret` tests the witness, and fails on 0.8.2.
+
+**Since the secrets are gone,** the tests are `a_replaced_machine_takes_no_saved_step_back` in `test_cut_off_witness.py`, and `resuming_it_takes_no_step_back` and `nor_do_machines_that_were_replaced_one_by_one` in `test_replaced_machines.py`.

@@ -9,3 +9,5 @@
 **Fix.** The lists are merged. A section that `--set` added stays, unless the file has an equal one or one of its name. One that `--set` removed stays away, unless the user has edited it.
 
 **Test.** `tests/cli/branches/test_branch_files.py`: `a_list_of_sections_from_an_option_stays_beside_the_files_new_ones`.
+
+**Since 0.9.0,** a file is [the whole model](../whole-model.md), and nothing is merged. The test is `a_file_drops_no_section_that_an_option_has_added`.

@@ -26,8 +26,8 @@ class Sweep:
     """All files that matter lie in `lab.path / "disk"`, which each try finds as it is now, like the witness.
 
     `words` are a reader's, unless they write the run in `folder`. With a `cluster`, its machines put their
-    number for `{}`, and the fault is on the machine `faulty`. If they end well, the command `then` must too, and
-    the answer is what that leaves.
+    number for `{}`, and the fault is on the machine `faulty`. If a lone command ends well, the command
+    `then` must too, and the answer is what that leaves.
     """
 
     def __init__(self, lab, *words, folder=None, cluster=None, faulty=0, then=()):
