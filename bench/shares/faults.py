@@ -42,9 +42,14 @@ NOTICES = {"sending_after_s": "sending learned weights", "moved_after_s": "movin
 Figures = dict[str, Any]
 
 
-def bytes_sent() -> int:
+def bytes_sent(interface: str | None) -> int:
     rows = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    return sum(int(counts.split()[8]) for name, counts in rows if name.strip() != "lo")
+    sent = {name.strip(): int(counts.split()[8]) for name, counts in rows}
+    if interface is None:
+        return sum(sent.values()) - sent.get("lo", 0)
+    if interface not in sent:
+        sys.exit(f"this machine has no interface {interface}, but {', '.join(sent)}")
+    return sent[interface]
 
 
 def send(pids: list[int], number: int) -> None:
@@ -57,7 +62,10 @@ class Machine:
     """One machine's command, and what it sees of the run."""
 
     def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
-        self.args, self.folder, self.log = args, scratch / "run", scratch / "log"
+        self.args, self.folder = args, scratch / "run"
+        self.log = (args.keep_logs or scratch) / f"machine{args.host_index}.log"
+        self.log.parent.mkdir(parents=True, exist_ok=True)
+        self.log.write_text("")
         options = ["--out", self.folder, "--duration", args.duration, *args.run_options]
         if args.fault in ("eviction", "return"):
             options += ["--evict-after", EVICT_AFTER_S]
@@ -105,14 +113,15 @@ class Machine:
         """From the last step that this machine has seen done before the fault."""
         self.look_from((self.args.fault_at - 100) * STEPS_PER_MS)
         earlier = len(self.log.read_text())  # A move goes on from a step too.
-        step, began, sent = 0, time.monotonic(), bytes_sent()
+        step, began, sent = 0, time.monotonic(), bytes_sent(self.args.interface)
         for status in self.looks():
             if "going on from step" in self.log.read_text()[earlier:]:
                 break
             if status["done_step"] > step:
-                step, began, sent = status["done_step"], time.monotonic(), bytes_sent()
+                step, began, sent = status["done_step"], time.monotonic(), bytes_sent(self.args.interface)
         began += EVICT_AFTER_S if self.args.fault == "eviction" else 0
-        figures = {"sent_mb": (bytes_sent() - sent) / 1e6, "recovery_s": time.monotonic() - began}
+        sent = bytes_sent(self.args.interface) - sent
+        figures = {"sent_mb": sent / 1e6, "recovery_s": time.monotonic() - began}
         self.look_from(step + 1)
         return figures | {"lost_s": time.monotonic() - began}
 
@@ -170,6 +179,7 @@ class Machine:
 
 
 def play_one(args: argparse.Namespace) -> Figures:
+    bytes_sent(args.interface)  # A wrong name shows before the run, and not at its fault.
     with tempfile.TemporaryDirectory(dir=args.scratch) as scratch:
         machine = Machine(args, Path(scratch))
         try:
@@ -228,6 +238,8 @@ def main() -> None:
     parser.add_argument("--hosts")
     parser.add_argument("--host-index", type=int)
     parser.add_argument("--secret-file")
+    parser.add_argument("--interface", help="counts only its bytes; a tunnel's would count several times")
+    parser.add_argument("--keep-logs", type=Path, metavar="FOLDER", help="gets each machine's log")
     parser.add_argument("--scratch", action="append", help="where the run's folders go")
     args = parser.parse_intermixed_args()
     args.scratch = args.scratch[0] if args.scratch else None
