@@ -1,4 +1,5 @@
 // A recovery on a changed table of shards sends only what has moved.
+#include <future>
 #include <mutex>
 #include <set>
 
@@ -7,11 +8,15 @@
 namespace spikemux::test {
 namespace {
 
+bool is_scratch(const Path& path) {
+  return path.filename().native().starts_with("base") && path.extension() == ".tmp";
+}
+
 class MovedShards : public StoredRuns {
  protected:
   void SetUp() override {
     before_disk = [this](std::string_view operation, const Path& path) {
-      if (operation != "create" || !path.filename().native().starts_with("base")) return;
+      if (operation != "create" || !is_scratch(path)) return;
       const std::lock_guard lock(mutex_);
       scratch_files.insert(*std::filesystem::relative(path, scratch.path()).begin());
     };
@@ -63,13 +68,32 @@ TEST_P(MovedShards, AreReadInPlaceFromASharedFolderThoughTheRanksHaveMovedUp) {
 using MovedSlices = MovedShards;
 INSTANTIATE_TEST_SUITE_P(Kinds, MovedSlices, testing::Values("slices"), name_of_kind);
 
-TEST_P(MovedSlices, AreFetchedForManyLinksAtOnce) {
+TEST_P(MovedSlices, AreFetchedForManyLinksAtOnceAndBesideTheReplay) {
+  using namespace std::chrono_literals;
   store(4, 4);
   finish(4, 4, 500);
   ASSERT_GE(disk.list(folder() / "checkpoints/slices").size(), 16U);
   place({0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 0});
+  // The fifth link comes only once the replay is through with the first, and then the replay stands still.
+  std::promise<void> first_replayed;
+  std::promise<void> all_fetched;
+  std::atomic<int> created = 0;
+  std::atomic<int> removed = 0;
+  const auto await = [](std::promise<void>& news) {
+    EXPECT_EQ(news.get_future().wait_for(20s), std::future_status::ready);
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || !is_scratch(path)) return;
+    if (++created == 5) await(first_replayed);
+    if (created == 16) all_fetched.set_value();
+  };
+  disk.before_removal = [&](const Path& path) {
+    if (!is_scratch(path) || ++removed > 1) return;
+    first_replayed.set_value();
+    await(all_fetched);
+  };
   finish(4, 4, 500);
-  EXPECT_THAT(scratch_files, testing::ElementsAre("0"));  // One shard of each link takes the room of three.
+  EXPECT_EQ(removed, 16);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
@@ -196,7 +197,10 @@ class Mending {
     Scheduler& scheduler = context_.communicator.scheduler();
     std::array tasks{scheduler.spawn([&] { attempt([&] { copy_files(); }); }),
                      scheduler.spawn([&] { attempt([&] { check_files(); }); })};
-    attempt([&] { replay(std::bind_front(&Mending::await_link, this)); });
+    attempt([&] {
+      replay({std::bind_front(&Mending::await_link, this), std::bind_front(&Mending::begin_fetch, this),
+              std::bind_front(&Mending::await_fetch, this)});
+    });
     has_replayed_ = true;
     replay_news_->notify();
     tasks = {};
@@ -226,6 +230,7 @@ class Mending {
     context_.communicator.barrier(checkpoint_channel);  // every folder now has a mark
     if (context_.sites.count() == 1) return copy_on_one_site();
     make_plan();
+    fetch_for_replay();
     for (std::size_t nth = 0; nth < links_.size(); ++nth) {
       copy_where_room_is(nth, Way::home);
       has_come_home_[nth] = !has_parts_away(nth, mended_links_[nth]);
@@ -292,7 +297,7 @@ class Mending {
     for (std::size_t nth = 0; nth < links_.size(); ++nth)
       all.push_back({chain_.links[nth], &mended_links_[nth], plan_.transfers[nth]});
     if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
-    plan_.waits_for_replay ? await_replay() : await_first_link();
+    if (plan_.waits_for_replay) await_replay();
     const std::vector<Machine> found = offer_parts(context_, all);
     for (std::size_t nth = 0; nth < links_.size(); ++nth) note_copies(nth, all[nth].transfers, found);
     if (!found.empty()) plan_without(found);
@@ -329,11 +334,31 @@ class Mending {
     rethrow_error();
   }
 
-  /// Until then the replay fetches the shards that have moved, from the same disks.
-  void await_first_link() {
-    while (!has_replayed_ && !has_opened_link_) replay_news_->wait(std::chrono::hours(1));
+  /// The shards that have moved come first, since the replay waits for them and they lie on the same disks.
+  void fetch_for_replay() {
+    while (!has_replayed_ && !has_begun_) replay_news_->wait(std::chrono::hours(1));
     rethrow_error();
+    if (!fetch_) return;
+    std::exchange(fetch_, {})(checkpoint_channel, [&](std::size_t links) {
+      fetched_ = links;
+      news_->notify();
+    });
   }
+
+  bool begin_fetch(LinkFiles::Fetch fetch) {
+    if (has_begun_ || context_.sites.count() == 1 || can_be_shut_out()) return false;
+    fetch_ = std::move(fetch);
+    has_begun_ = true;
+    replay_news_->notify();
+    return true;
+  }
+
+  void await_fetch(std::size_t links) {
+    for (; fetched_ < links; news_->wait(std::chrono::hours(1))) rethrow_error();
+  }
+
+  /// A peer that goes on into a call of the application's could shut out the task that sends.
+  bool can_be_shut_out() const { return context_.communicator.impl().member.can_be_shut_out(); }
 
   void check_files() {
     for (const PartSurvey& parts : links_) {
@@ -345,10 +370,9 @@ class Mending {
   }
 
   PartSurvey await_link(std::size_t nth) {
-    if (!has_opened_link_.exchange(true)) replay_news_->notify();
+    if (!has_begun_.exchange(true)) replay_news_->notify();
     PartSurvey parts = links_[nth];
-    // A peer that goes on into a call of the application's could shut out the task that sends the file.
-    if (!parts.can_come_home || context_.communicator.impl().member.can_be_shut_out()) return parts;
+    if (!parts.can_come_home || can_be_shut_out()) return parts;
     if (has_parts_away(nth, parts)) {
       for (; mended_ <= nth; news_->wait(std::chrono::hours(1))) rethrow_error();
       if (!has_come_home_[nth]) return parts;
@@ -372,7 +396,9 @@ class Mending {
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<std::size_t> mended_ = 0;
   std::unique_ptr<Signal> replay_news_ = context_.communicator.scheduler().make_signal();
-  std::atomic<bool> has_opened_link_ = false;
+  LinkFiles::Fetch fetch_;               // the replay's, until it has begun
+  std::atomic<bool> has_begun_ = false;  // the replay, with a link or a fetch
+  std::atomic<std::size_t> fetched_ = 0;
   std::atomic<bool> has_replayed_ = false;
   std::mutex mutex_;
   std::exception_ptr first_error_;

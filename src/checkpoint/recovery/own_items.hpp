@@ -11,6 +11,7 @@
 
 namespace spikemux::checkpoint {
 
+class ItemFetch;
 class MovedItems;
 
 class OwnItems final : public ItemReader {
@@ -18,29 +19,31 @@ class OwnItems final : public ItemReader {
   /// Collective. Any two of one recovery differ in their purpose or in `nth`.
   OwnItems(const Context& context, Step step, const PartSurvey& parts, std::string_view purpose,
            std::size_t nth = 0);
-  /// For the `state`-th of those that `moved` has fetched. If that is null, it has only what is at hand.
-  OwnItems(const Context& context, const PartSurvey& parts, std::shared_ptr<MovedItems> moved,
-           std::size_t state);
+  /// It has only what is at hand, until add().
+  OwnItems(const Context& context, const PartSurvey& parts);
+  ~OwnItems() override;
 
+  void add(std::unique_ptr<MovedItems> moved);
   void read(SourceId id, Bytes& item) override;
   /// Whether it reads that own source's item where it lies.
   bool has_in_place(SourceId id) const;
   std::optional<Step> anchor() const { return anchor_; }
   /// After the first constructor. Over all processes, they add up to those of the parts.
-  const Counts& counts() const;
+  const Counts& counts() const { return counts_; }
 
  private:
   Placement placement_;
   Rank rank_;
   std::optional<Step> anchor_;
-  std::shared_ptr<MovedItems> moved_;
-  std::size_t state_;
+  std::unique_ptr<MovedItems> moved_;
+  Counts counts_;
   std::deque<PartReader> in_place_;
   std::vector<std::uint8_t> reader_of_;  // by a source's index
 };
 
 /// Gives the items of a chain's links, oldest first. Where few have moved, those of many links are fetched at
 /// once: each link of a lost machine lies on another disk, and all of those then send side by side.
+/// The first fetch goes on beside the replay, which waits only for the link that it opens.
 class ChainItems {
  public:
   /// Collective, as is open(). `surveys` are as the links were found, and `links` may wait for mended ones.
@@ -57,7 +60,8 @@ class ChainItems {
   std::span<const PartSurvey> surveys_;
   const LinkFiles& links_;
   std::vector<std::uint64_t> most_moved_;  // by link, of any process's sources
-  std::shared_ptr<MovedItems> fetched_;
+  std::shared_ptr<ItemFetch> fetch_;
+  bool is_beside_ = false;  // that fetch, of the replay
   std::size_t first_fetched_ = 0;
   std::size_t end_fetched_ = 0;
 };

@@ -56,8 +56,18 @@ struct PartSurvey {
 /// load what it has checked.
 Rank examiner_of(std::span<const Rank> ranks, Rank part);
 
-/// Gives the files of a chain's `nth` link, and may wait for them.
-using LinkFiles = std::function<PartSurvey(std::size_t nth)>;
+/// What a replay gets from the mending of its chain.
+struct LinkFiles {
+  /// Collective, on that channel. It tells how many of its links have come.
+  using Fetch = std::function<void(Channel, const std::function<void(std::size_t links)>& tell)>;
+
+  /// Gives the files of the `nth` link, and may wait for them.
+  std::function<PartSurvey(std::size_t nth)> of;
+  /// Has a fetch run beside the replay, and ahead of the copies. False, on all processes alike, if it cannot.
+  std::function<bool(Fetch)> begin_fetch = [](const Fetch&) { return false; };
+  /// Waits until so many of its links have come.
+  std::function<void(std::size_t links)> await_fetch = {};
+};
 
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,

@@ -28,7 +28,7 @@ class PartialLinks {
   PartialLinks(const Context& context, const FreshSurvey& fresh) {
     for (const Link& link : fresh.links) {
       if (fresh.parts_of(link).missing.empty()) continue;
-      OwnItems& own = files_.emplace_back(context, fresh.parts_of(link), nullptr, 0);
+      OwnItems& own = files_.emplace_back(context, fresh.parts_of(link));
       all_.push_back({link.id.step, link.slices, std::bind_front(&OwnItems::has_in_place, &own),
                       &items_.emplace_back(own)});
     }
@@ -56,9 +56,8 @@ SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief,
   surveys.reserve(stops.size());
   for (const Stop& stop : stops)
     surveys.push_back(stop.is_fresh ? start.fresh.parts_of(stop.link) : start.links.at(stop.nth));
-  const LinkFiles files = [&](std::size_t nth) {
-    return stops[nth].is_fresh ? surveys[nth] : links(stops[nth].nth);
-  };
+  LinkFiles files = links;
+  files.of = [&](std::size_t nth) { return stops[nth].is_fresh ? surveys[nth] : links.of(stops[nth].nth); };
   ChainItems stored(context, step, chain, surveys, files);
   const PartialLinks partial(context, start.fresh);
   std::unique_ptr<OwnItems> base = stored.open(0);
@@ -97,7 +96,7 @@ CheckpointId make_checkpoint_whole(const Context& context, Replayer& host, Step 
                                    const ReplayStart& start) {
   OwnItems brief(context, step, parts, "brief");
   replay_items(context, host, brief, {brief.anchor().value(), step}, parts.chain, start,
-               [&](std::size_t nth) { return start.links[nth]; });
+               {[&](std::size_t nth) { return start.links[nth]; }});
   std::unique_ptr<PartWriter> whole = begin_part(context, step);
   WithoutTrains items(brief);
   host.make_whole(items, *whole);

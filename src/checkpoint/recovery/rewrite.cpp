@@ -59,7 +59,9 @@ class Supply {
 /// Gives this process's own items to `take`, and returns a round's worth of the others'.
 std::vector<Parcel> next_parcels(const Context& context, Supply& supply, const ItemSink& take) {
   std::map<Rank, Bytes> by_owner;
+  const std::size_t state = supply.has_more() ? supply.file().state : 0;
   for (std::size_t bytes = 0; bytes < round_bytes && supply.has_more();) {
+    if (supply.file().state != state) break;  // A replay may be waiting for it.
     const auto [id, item] = supply.next();
     const Rank owner = context.placement.rank_of(id);
     bytes += sizeof id + item.size();
@@ -80,11 +82,17 @@ std::vector<Parcel> next_parcels(const Context& context, Supply& supply, const I
 
 }  // namespace
 
-Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take) {
+Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take,
+                      Channel channel, const std::function<void(std::size_t)>& on_progress) {
+  constexpr std::uint64_t none = ~std::uint64_t{0};
   Communicator& communicator = context.communicator;
   Supply supply(context, supplied);
-  while (holds_anywhere(communicator, Channel::main, supply.has_more())) {
-    for (const Parcel& parcel : communicator.all_to_all(Channel::main, next_parcels(context, supply, take))) {
+  for (;;) {
+    const std::uint64_t own = supply.has_more() ? supply.file().state : none;
+    const std::uint64_t state = all_reduce(communicator, channel, {own}, Reduction::min)[0];
+    if (state == none) return supply.counts();
+    if (on_progress) on_progress(state);
+    for (const Parcel& parcel : communicator.all_to_all(channel, next_parcels(context, supply, take))) {
       for (ByteReader input(parcel.bytes); !input.empty();) {
         const std::size_t state = input.varint();
         const auto id = input.get<SourceId>();
@@ -92,7 +100,6 @@ Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supp
       }
     }
   }
-  return supply.counts();
 }
 
 CheckpointId rewrite_checkpoint(const Context& context, Step step, const PartSurvey& parts) {

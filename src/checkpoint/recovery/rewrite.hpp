@@ -15,8 +15,11 @@ struct SuppliedPart {
 using ItemSink = std::function<void(std::size_t state, SourceId id, ByteView item)>;
 
 /// Collective. `supplied` holds one file for each part, over all processes. Gives this process's items to
-/// `take`, and returns the counts of the files that it supplied.
-Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take);
+/// `take`, and returns the counts of the files that it supplied. The states must ascend. Meanwhile it tells
+/// `on_progress` of a state before which all items have come.
+Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take,
+                      Channel channel = Channel::main,
+                      const std::function<void(std::size_t state)>& on_progress = {});
 
 /// Collective. The keepers must hold the record up to `step`. Returns when this process has stored its new
 /// part.
