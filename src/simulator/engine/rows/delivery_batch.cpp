@@ -6,6 +6,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/rows/delivery_batch.cpp"
 #include <hwy/foreach_target.h>
 
+#include "simulator/dynamics/vectors/packing-inl.hpp"
 #include "simulator/engine/rows/records-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -27,6 +28,22 @@ void unpack_rows(const SynapseStore& store, std::span<const RowSpike> rows, std:
                       });
 }
 
+/// Moves those that arrive after `now` to the front, but not their doubles. Gives their number.
+std::size_t keep_pending(DeliveryBatch& batch, Step now) {
+  const std::array arrays{batch.sent.data(), batch.delays.data(), batch.positions.data(),
+                          reinterpret_cast<std::uint32_t*>(batch.weights.data())};
+  std::size_t kept = 0;
+  for (std::size_t i = 0, size = batch.size; i < size; i += hn::Lanes(words)) {
+    const WordVector arrival = hn::Load(words, arrays[0] + i) + hn::Load(words, arrays[1] + i);
+    const ChosenInts pending(words,
+                             hn::And(hn::Gt(arrival, hn::Set(words, now)), hn::FirstN(words, size - i)));
+#pragma GCC unroll 4
+    for (std::uint32_t* array : arrays) pending.store(hn::Load(words, array + i), array + kept);
+    kept += pending.count();
+  }
+  return kept;
+}
+
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -34,6 +51,7 @@ HWY_AFTER_NAMESPACE();
 namespace spikemux::sim {
 
 HWY_EXPORT(unpack_rows);
+HWY_EXPORT(keep_pending);
 
 void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> rows,
                            std::uint32_t first_target) {
@@ -57,19 +75,15 @@ void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> 
 }
 
 void DeliveryBatch::drop_arrived(Step now) {
-  const bool has_doubles = !doubles.empty();
-  std::size_t kept = 0;
-  for (std::size_t i = 0, end = size; i < end; ++i) {
-    const Step step = sent[i], delay = delays[i];
-    positions[kept] = positions[i];
-    sent[kept] = step;
-    delays[kept] = delay;
-    weights[kept] = weights[i];
-    if (has_doubles) doubles[kept] = doubles[i];
-    kept += step + delay > now ? 1 : 0;
+  if (!doubles.empty()) {
+    std::size_t kept = 0;
+    for (std::size_t i = 0; i < size; ++i) {
+      doubles[kept] = doubles[i];
+      kept += sent[i] + delays[i] > now ? 1 : 0;
+    }
+    doubles.resize(kept);
   }
-  size = kept;
-  if (has_doubles) doubles.resize(kept);
+  size = HWY_DYNAMIC_DISPATCH(keep_pending)(*this, now);
 }
 
 void DeliveryBatch::resize(std::size_t synapses) {
