@@ -477,10 +477,30 @@ TEST_F(Forms, ForeseeALongRecoveryFromSlowCopiesButNotFromAHiccup) {
   policy.slices_at_once = 8;
   begin(8700);
   for (const auto& [link, recovery] :
-       {std::pair(60s, 0s), std::pair(5s, 0s), std::pair(5s, 0s), std::pair(11s, 0s), std::pair(11s, 216s)}) {
+       {std::pair(60s, 0s), std::pair(5s, 0s), std::pair(5s, 0s), std::pair(11s, 0s), std::pair(11s, 195s)}) {
     after(9s);
     choice->on_link_stored(link);
     EXPECT_EQ(choice->excessive_recovery_of_a_disk(), recovery);
+  }
+}
+
+TEST_F(Forms, ForeseeThatTheHoldersShareTheSendingInAnEviction) {
+  host.is_sliced = true;
+  host.bytes = 8'700'000'000;
+  policy.slices_at_once = 8;
+  policy.may_evict = true;
+  // Of eight machines, three hold the lost one's copies. Of four, a single one does.
+  for (const auto& [disks, link, recovery_s] :
+       {std::tuple(8U, 10s, 0), std::tuple(8U, 21s, 179), std::tuple(4U, 12s, 275)}) {
+    const checkpoint::Context many{
+        communicator, disk, "unused", context.placement, 1, 0, make_machines(disks, disks)};
+    choice.emplace(many, policy, host, checkpoint::StartingPoint{.step = step});
+    for (int save = 0; save < 2; ++save) {
+      after(9s);
+      choice->on_link_stored(link);
+    }
+    EXPECT_NEAR(choice->excessive_recovery_of_a_disk() / 1.0s, recovery_s, 0.1) << disks;
+    choice.reset();
   }
 }
 

@@ -88,6 +88,19 @@ double shares_on_disk(const Context& context) {
   return sources_in_slices(context) / std::max<double>(1, context.placement.count_on(context.rank()));
 }
 
+/// After a lost disk, in times a machine's slices. A new disk fetches its own and its copy of another's. In
+/// an eviction, the holders share out the sending of both, and of the shards that the others adopt.
+double shares_on_busiest_link(const Context& context, const CheckpointPolicy& policy) {
+  if (!policy.may_evict || context.sites.count() < 3) return 2;
+  const std::span<const CopyLayout> turns = context.ring.sliced();
+  const auto holder_in = [&](const CopyLayout& turn) { return turn.holders_for(context.rank()).front(); };
+  std::ptrdiff_t most = 0;
+  for (const CopyLayout& turn : turns)
+    most = std::max(most, std::ranges::count(turns, holder_in(turn), holder_in));
+  return (3 - 1.0 / (context.sites.count() - 1)) * static_cast<double>(most) /
+         static_cast<double>(turns.size());
+}
+
 /// Its room, in slices with their copies. A single disk gets its copy only once slices build on it.
 int width_of_whole(const Context& context) {
   const double sources = sources_on_disk(context, std::span(&context.ring.whole(), 1));
@@ -232,7 +245,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
     choose_fresh(step, votes, room, ends_run);
     chain_ = stored_;
   }
-  unsaved_ = {};
+  last_period_ = std::exchange(unsaved_, {});
   expected_replay_ =
       std::chrono::duration_cast<Duration>(replay_of(mean_age(chain_, sizes_, step, false), step));
   if (count_ > 0) restart_timing(step);
@@ -314,12 +327,12 @@ void FormChoice::on_link_sent(Duration time) {
   if (width >= 1) whole_cost_.add(last_copying_time_);
 }
 
-/// Beside the replay, a new disk fetches its own slices and its copy of another's.
+/// The busiest link sets the time, and the replay goes on beside it.
 Duration FormChoice::excessive_recovery_of_a_disk() const {
-  const Duration fetching = 2 * copying_time_.value();
-  return fetching > longest_replay_on(policy_, 1, build_)
-             ? time_to_notice + build_ + fetching + longest_period(policy_)
-             : Duration();
+  const auto fetching =
+      std::chrono::duration_cast<Duration>(shares_on_busiest_link(context_, policy_) * copying_time_.value());
+  return fetching > longest_replay_on(policy_, 1, build_) ? time_to_notice + build_ + fetching + last_period_
+                                                          : Duration();
 }
 
 std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {

@@ -160,8 +160,9 @@ class FormChoice {
   std::optional<Duration> replay_time_;
   Duration timed_replay_time_;  // at timed_step_
   Duration expected_replay_{};
-  Duration simulated_{};  // since timed_step_
-  Duration unsaved_{};    // simulated since the last checkpoint
+  Duration simulated_{};    // since timed_step_
+  Duration unsaved_{};      // simulated since the last checkpoint
+  Duration last_period_{};  // and between the last two
   Slices fresh_ = 0;
   bool keeps_all_fresh_ = false;
   Step timed_step_;  // the later of the anchor and the epoch's start
