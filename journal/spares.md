@@ -19,10 +19,22 @@ Once a generation has it, it goes the way of any machine that comes back with an
 
 Only a launcher that knows which generation ran last may add machines. Otherwise the half that has lost the witness's record would add itself again.
 
+## Scripts
+
+Since 0.10.0, a script's launchers wait and are taken in by the same code. Only [the crew](one-script-many-machines.md) and the log needed new rules.
+
+| Question | Answer | Why |
+| --- | --- | --- |
+| Which of the machines that a run has ended without stay in the crew? | Those whose launcher has not failed, and ends within 10 s | The run's status lists spares and evicted machines alike. To keep all would cost a script of many runs an eviction in each. |
+| What if a machine comes back that the run's list lacks? | It waits for the next run | A start needs its whole list, so the list cannot keep a place for a dead machine. Each machine that the list lacks takes one off `--spares`. |
+| How does an evicted machine's command end? | Its launcher has an exit status for that | The command used to stay until the end of the run, and held the port that its successor needs. |
+| Which save is the last, after which nobody is taken in? | The one after the script has released the run | The job's duration is only that of the first `Simulate`, so every later save passed for the last. |
+| Does a newcomer's log count? | Not before it is replaced | A script that goes on in a later job takes back the log's end. A spare still had that end, and the run was refused as two histories just when it needed the spare. |
+
 ## Not built
 
-Shards do not move to the newcomer while the run simulates: a new generation builds the network again on all machines. A script's crew has its own list of members, and has neither spares nor returns.
+Shards do not move to the newcomer while the run simulates: a new generation builds the network again on all machines.
 
 ## Tests
 
-`story_of_spares` in `tests/simulation/generations` loses and returns drawn machines, and demands that all places are filled in time by one new generation. `tests/cli/evictions/test_spares.py` runs the program.
+`story_of_spares` in `tests/simulation/generations` loses and returns drawn machines, and demands that all places are filled in time by one new generation. `tests/cli/evictions/test_spares.py` runs the program, and `tests/python/test_nest_spares.py` scripts.

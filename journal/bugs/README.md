@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
-| [Starting and failing machines](#starting-and-failing-machines) | 2 | 108 |
+| [Starting and failing machines](#starting-and-failing-machines) | 2 | 109 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 7 |
 | [The library](#the-library) | 0 | 47 |
@@ -1084,6 +1084,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1890](1890-no-machine-takes-a-slow-ones-neurons.md) no machine takes a slow one's neurons
 - [2000](2000-a-start-with-spares-blames-them.md) a start with spares blamed them for lost state
 - [2220](2220-a-disturbed-start-gives-uneven-shares.md) a disturbed start gave equal machines uneven shares
+- [2221](2221-a-script-keeps-a-lost-machines-rack.md) a script's next run kept a lost machine's rack
 
 ## The Python package
 

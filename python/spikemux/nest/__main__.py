@@ -34,6 +34,7 @@ RUN_OPTIONS = (
     "interface",
     "timeout",
     "evict-after",
+    "spares",
     "witness",
     "racks",
     "checkpoint-every",

@@ -69,7 +69,7 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;
-  if (limits.evict_after) own_.takes_machines_in = !limits.needs_first;
+  own_.takes_machines_in |= limits.evict_after.has_value();
 }
 
 void Agreement::wait() {

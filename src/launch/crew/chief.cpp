@@ -25,6 +25,8 @@ constexpr Duration look_period = 10ms;
 constexpr Duration links_return_within = 10s;
 /// A script that has failed waits no longer for silent machines to hear of that.
 constexpr Duration patience_after_failure = 10s;
+/// A launcher that only waits for a place ends sooner.
+constexpr Duration patience_with_outsiders = 10s;
 constexpr std::size_t longest_memory = 1 << 20;
 
 /// The script has asked something else, as after a Ctrl-C.
@@ -136,15 +138,16 @@ class Chief {
     order_run(kept_id != 0 ? kept_id : random_id());
     std::size_t processes = 0;
     for (const Machine machine : order_.machines) processes += layout_.ranks_on(machine).size();
-    return {{"machines", order_.machines.size()},
-            {"options",
-             {{"hosts", runs_list_.only(order_.machines).text()},
-              {"processes", processes},
-              {"script_run", order_.run}}}};
+    Packet options = options_for_only(order_.machines, count(), settings_);
+    options["hosts"] = runs_list_.only(order_.machines).text();
+    options["processes"] = processes;
+    options["script_run"] = order_.run;
+    return {{"machines", order_.machines.size()}, {"options", options}};
   }
 
   /// Waits until all members are free for a run. With --evict-after, a majority leaves silent ones out.
   void call_roll() {
+    take_back();
     order_run(0);
     Reminder reminder(5s);
     for (const Duration began = link_.clock();; turn()) {
@@ -163,8 +166,7 @@ class Chief {
 
   /// A run would wait out its timeout for a machine that has left before it began.
   void check_start() {
-    const MachineSet failed =
-        others([&](const Member& each) { return has_order(each) && each.report.exit_status > 0; });
+    const MachineSet failed = others([&](const Member& each) { return has_failed(each); });
     for (const Machine machine : failed) {
       const CrewReport& report = members_[machine].report;
       if (report.exit_status == exit_bad_input) throw InputError(last_words_of(machine));
@@ -187,11 +189,12 @@ class Chief {
 
   /// The disk's fault that has ended the run may still last.
   Packet dismiss_run(const Path& folder) {
+    const MachineSet failed = others([&](const Member& each) { return has_failed(each); });
     order_run(0);
     Reminder reminder(5s);
     for (const Duration began = link_.clock();; turn()) {
       try {
-        return learn_from_run(folder);
+        return learn_from_run(folder, failed);
       } catch (const Error& error) {
         const Duration waited = link_.clock() - began;
         if (waited > settings_.timeout) throw;
@@ -201,18 +204,32 @@ class Chief {
     }
   }
 
-  Packet learn_from_run(const Path& folder) {
+  Packet learn_from_run(const Path& folder, const MachineSet& failed) {
     if (!has_manifest(folder)) return {{"was_stopped", false}};
     const RunStatus status = read_run_status(folder);
-    MachineSet evicted;
+    MachineSet outsiders;
     if (readable_manifest(folder).value_or(Manifest()).run == last_run_.run) {
-      for (const Machine position : status.evicted) evicted.push_back(last_run_.machines.at(position));
+      for (const Machine position : status.evicted) outsiders.push_back(last_run_.machines.at(position));
     }
-    if (!evicted.empty()) leave_out(evicted);
+    if (const MachineSet unfit = unfit_among(outsiders, failed); !unfit.empty()) leave_out(unfit);
     return {{"was_stopped", status.state == State::stopped || status.state == State::finished}};
   }
 
+  /// Of the machines that a run has ended without, those that have only waited for a place stay.
+  MachineSet unfit_among(const MachineSet& outsiders, const MachineSet& failed) {
+    for (const Duration began = link_.clock();; turn()) {
+      MachineSet unfit = those_of(
+          outsiders, [&](Machine each) { return contains(failed, each) || !is_free(members_[each]); });
+      const auto is_decided = [&](Machine each) {
+        return contains(failed, each) || members_[each].report.is_leaving || is_silent(members_[each]);
+      };
+      if (std::ranges::all_of(unfit, is_decided) || link_.clock() - began > patience_with_outsiders)
+        return unfit;
+    }
+  }
+
   void end(int exit_status) {
+    take_back();  // only to tell them
     order_.exit_status = exit_status;
     order_run(order_.run);  // A killed script has not dismissed its run, which then ends by itself.
     Reminder reminder(5s);
@@ -275,6 +292,17 @@ class Chief {
     mention(fmt::format("the script has lost {}", link_.name(machines)));
   }
 
+  /// The next order tells them.
+  void take_back() {
+    const MachineSet back = those_of(without(all_machines(count()), order_.machines), [&](Machine machine) {
+      const Member& each = members_[machine];
+      return answers(each) && each.report.script == order_.script && each.report.waits_outside &&
+             !each.report.is_leaving;
+    });
+    for (const Machine machine : back) members_[machine].failed_starts = 0;
+    order_.machines = united(order_.machines, back);
+  }
+
   Machine count() const { return link_.list().count(); }
   Duration silence(const Member& member) const { return link_.clock() - member.heard.value_or(Duration()); }
   bool answers(const Member& member) const { return member.heard && silence(member) < 1s; }
@@ -284,6 +312,7 @@ class Chief {
   bool has_order(const Member& member) const {
     return member.report.script == order_.script && member.report.number == order_.number;
   }
+  bool has_failed(const Member& member) const { return has_order(member) && member.report.exit_status > 0; }
   std::string last_words_of(Machine machine) const {
     return fmt::format("on {}: {}", link_.name({machine}), members_[machine].report.last_words);
   }
@@ -292,11 +321,11 @@ class Chief {
   }
 
   /// The machines may start as far apart as a run's.
-  MachineSet silent() const {
-    return others([&](const Member& each) {
-      return silence(each) > (each.heard ? settings_.evict_after : std::nullopt).value_or(settings_.timeout);
-    });
+  bool is_silent(const Member& member) const {
+    return silence(member) >
+           (member.heard ? settings_.evict_after : std::nullopt).value_or(settings_.timeout);
   }
+  MachineSet silent() const { return others(std::bind_front(&Chief::is_silent, this)); }
 
   /// After an outage, the links do not all come back at once.
   MachineSet lost() const {

@@ -3,6 +3,7 @@
 // The first machine runs the script, and its crew process is the *chief*. The others are *members*: they ask
 // the chief again and again what to do, and start a launcher for each of the script's runs. Only the chief
 // decides, so there is nothing to agree on. Within a run, faults are the launchers' business, as in any run.
+// So are spares, and machines of its list that come back. One that the list lacks waits for the next run.
 // See journal/one-script-many-machines.md.
 #pragma once
 

@@ -34,6 +34,7 @@ Bytes CrewReport::encode() const {
   out.put(number);
   out.varint(has_launcher ? 1 : 0);
   out.varint(is_leaving ? 1 : 0);
+  out.varint(waits_outside ? 1 : 0);
   out.put(exit_status);
   out.array(last_words);
   return message;
@@ -42,7 +43,8 @@ Bytes CrewReport::encode() const {
 CrewReport CrewReport::from(ByteView message) {
   ByteReader in(message);
   const auto number = [&] { return in.get<std::uint64_t>(); };
-  return {number(), number(), number(), in.varint() != 0, in.varint() != 0, in.get<int>(), in.text()};
+  const auto flag = [&] { return in.varint() != 0; };
+  return {number(), number(), number(), flag(), flag(), flag(), in.get<int>(), in.text()};
 }
 
 CrewLink::CrewLink(const Request& request) : list_(request.host_options.hosts) {

@@ -16,7 +16,7 @@ inline constexpr int has_not_ended = -1;
 struct CrewOrder {
   std::uint64_t script = 0;      ///< Random.
   std::uint64_t number = 0;      ///< Raised whenever the members must answer anew.
-  MachineSet machines;           ///< Those that are left.
+  MachineSet machines;           ///< Those of the run, with its spares.
   std::uint64_t run = 0;         ///< The id of the one to take part in, or 0 between two.
   std::uint64_t run_number = 0;  ///< Names its folder.
   bool keeps_runs = false;
@@ -32,6 +32,7 @@ struct CrewReport {
   std::uint64_t number = 0;
   bool has_launcher = false;
   bool is_leaving = false;
+  bool waits_outside = false;       ///< It has had orders, and none of them had its machine.
   int exit_status = has_not_ended;  ///< Of its launcher for that order's run.
   std::string last_words = {};
 

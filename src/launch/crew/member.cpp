@@ -19,6 +19,9 @@ using namespace std::chrono_literals;
 
 /// While a launcher ends, the next run waits for it.
 constexpr Duration quick_look = 5ms;
+constexpr const char* evicted =
+    "this machine was evicted, and the script has gone on without it; give its command again to take part "
+    "again";
 
 class Member {
  public:
@@ -45,6 +48,8 @@ class Member {
   }
 
  private:
+  enum class Place { unknown, outside, inside };
+
   bool is_done() const { return !farewell_.empty() || order_.exit_status != has_not_ended; }
   bool is_wanted() const { return order_.run != 0 && order_.run == run_id_ && (!is_done() || stops_); }
 
@@ -75,8 +80,13 @@ class Member {
     heard_ = link_.clock();
     if (order.script != order_.script || order.number > order_.number) next_report_ = {};
     if (order.number >= order_.number) order_ = std::move(order);
-    if (!contains(order_.machines, request_.host_options.index.value_or(0)))
-      leave("this machine was evicted, and the script has gone on without it");
+    if (contains(order_.machines, request_.host_options.index.value_or(0))) {
+      place_ = Place::inside;
+    } else if (place_ == Place::inside) {
+      leave(evicted);
+    } else if (std::exchange(place_, Place::outside) == Place::unknown) {
+      mention("the script has gone on without this machine, which waits for its next run");
+    }
     if (order_.exit_status > exit_finished)
       leave(fmt::format("the script on {} has failed", link_.name({0})));
   }
@@ -97,10 +107,11 @@ class Member {
     if (const std::optional<Outcome> outcome = run_ ? run_->outcome() : std::nullopt) {
       ending_ = outcome;
       run_.reset();
+      if (outcome->exit_status == exit_evicted) leave(evicted);
       next_report_ = {};
     }
     if (unreadable_since_ && order_.run == run_id_) look_at_disk();
-    if (run_ || order_.run == run_id_ || is_done()) return;
+    if (run_ || order_.run == run_id_ || is_done() || place_ != Place::inside) return;
     ending_.reset();
     try {
       if (order_.run != 0) run_.emplace(request_, options_, link_.list(), order_);
@@ -135,7 +146,8 @@ class Member {
   }
 
   void report() {
-    CrewReport report{id_, order_.script, order_.number, run_.has_value(), !farewell_.empty()};
+    CrewReport report{
+        id_, order_.script, order_.number, run_.has_value(), !farewell_.empty(), place_ == Place::outside};
     if (ending_ && run_id_ == order_.run) {
       report.exit_status = ending_->exit_status;
       report.last_words = ending_->message;
@@ -151,6 +163,7 @@ class Member {
   Duration timeout_;
   std::uint64_t id_ = random_id();
   CrewOrder order_;
+  Place place_ = Place::unknown;
   Duration heard_{};
   Duration next_report_{};
   Reminder reminder_{5s};

@@ -80,6 +80,7 @@ std::optional<Outcome> ServedRun::outcome() {
     std::error_code ignored;
     remove_all(folder_, ignored);
   }
+  if (exit_status_ == exit_evicted) return Outcome{exit_status_, State::failed, "it was evicted"};
   const std::string words = last_words();
   if (exit_status_ != exit_finished && !was_signalled_ && !words.empty()) mention(words);
   return Outcome{exit_status_, State::failed, words.empty() ? "its launcher has ended" : words};

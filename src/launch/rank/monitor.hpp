@@ -51,6 +51,7 @@ class Monitor final : public RunObserver {
   bool user_wants_stop() const { return notes_.stop.load(std::memory_order_relaxed) != Stop::none; }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
   void keep_stopping() { notes_.ask_to_stop(Stop::patient); }
+  void on_release() { notes_.is_released = true; }
   /// Ends the process without a word to the others, if they can do without its failing disk. Safe from any
   /// thread.
   void on_failure(const std::exception& error);

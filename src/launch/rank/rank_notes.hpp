@@ -24,6 +24,7 @@ struct alignas(64) RankNotes {
   std::atomic<bool> misses_others{false};    ///< Those are silent, and not only slow.
   std::atomic<Machine> unreachable{0};       ///< The machine of Liveness::unreachable, counted from 1.
   std::atomic<Duration> has_held_up{};       ///< See Liveness.
+  std::atomic<bool> is_released{false};      ///< Its script has done with the run.
   std::atomic<bool> has_reported{false};     ///< The folder's report is of this generation.
   std::atomic<Stop> stop{Stop::none};        ///< Either side raises it.
 

@@ -96,7 +96,7 @@ Digest SteeredEngine::connect() {
   job_.check_folder();
   saved_history_.reset();
   mend_scripts_model(communicator_, job_, monitor_.disk_watch());
-  sim::FoundLog log = log_copies_.settle(job_.manifest, job_.is_served);
+  sim::FoundLog log = log_copies_.settle(job_);
   expect_return(log);
   if (communicator_.rank() == 0 && (!director_ || taken_back_))
     director_.emplace(job_, ChangeFile(log_copies_.disk(), log), monitor_.disk_watch());
@@ -223,7 +223,10 @@ void SteeredEngine::share_stop() {
 
 void SteeredEngine::aim_at(const Order& order) {
   const sim::Advance goal = sim::Advance::from(order.body);
-  if (goal.is_release() && job_.is_served) final_step_ = goal_.last;
+  if (goal.is_release() && job_.is_served) {
+    final_step_ = goal_.last;
+    monitor_.on_release();
+  }
   goal_ = goal;
   events_after_ = order.events_after;
 }

@@ -58,7 +58,8 @@ sim::LogPlace LogCopies::place_of(Rank source, const sim::LogPlace& own) {
   return {words[0], words[1], words[2], words[3], {step(4), step(5)}, step(6)};
 }
 
-sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
+sim::FoundLog LogCopies::settle(const Job& job) {
+  const Manifest& manifest = job.manifest;
   const Rank rank = communicator_.rank();
   copied_ = {};
   sim::FoundLog own;
@@ -67,7 +68,7 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
     forget_missing_names(file_.parent_path());
     remove_log_drafts(*disk_, file_.parent_path());
     inode_at_start_ = known_inode(file_);
-    own = sim::FoundLog(file_.parent_path());
+    if (!job.is_served || !job.has_come_in || was_updated_) own = sim::FoundLog(file_.parent_path());
     stored = stored_steps(*disk_, folder_);
   }
   const std::uint64_t longest = highest(own.end.bytes);
@@ -76,14 +77,14 @@ sim::FoundLog LogCopies::settle(const Manifest& manifest, bool is_served) {
   sim::LogPlace end = place_of(source, own.end);
   refuse_parted_logs(source, own);
   reached_ = static_cast<Step>(highest(std::max(stored.saved, stored.recorded)));
-  require_changes_until(reached_, folder_, manifest, end, is_served);
+  require_changes_until(reached_, folder_, manifest, end, job.is_served);
   if (manifest.script_end && end.entries < manifest.script_end->entries) {
     throw InputError(fmt::format(
         "{} has lost some of the script's changes up to step {} since the run was resumed; put it back, or "
         "resume again, which goes on without them unless saved steps rest on them",
         file_.string(), manifest.script_end->step));
   }
-  if (!is_served) fetch_parting_edit(end.last_step);
+  if (!job.is_served) fetch_parting_edit(end.last_step);
   if (source != 0) {
     std::optional<LogDraft> draft;
     if (rank == 0) draft.emplace(*disk_, own.files.front());
@@ -195,6 +196,7 @@ sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
   pass_on(log != nullptr ? std::optional(log->read(from)) : std::nullopt, from.bytes, end.bytes, take);
   if (draft) draft->install();
   copied_ = end;
+  was_updated_ = true;
   return end;
 }
 

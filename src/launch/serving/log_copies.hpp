@@ -3,6 +3,7 @@
 
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/guards/disk_watch.hpp"
+#include "launch/rank/job.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
@@ -16,8 +17,9 @@ class LogCopies {
   /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there.
   /// Before it writes, it throws InputError if a machine's own is not the beginning of that, or if a machine
   /// has stored steps that it does not reach. Unless the script is there, the first rank also gets the
-  /// parting edit.
-  sim::FoundLog settle(const Manifest& manifest, bool is_served);
+  /// parting edit. If it is, the copy of a machine that has come in does not count before it is updated: it
+  /// may have an end that the script has taken back meanwhile.
+  sim::FoundLog settle(const Job& job);
   /// The last step that any machine had saved or recorded at settle().
   Step reached() const { return reached_; }
   /// Makes every copy but the first rank's end where its `log` does, and drops their parting edit.
@@ -50,6 +52,7 @@ class LogCopies {
   Path folder_;
   Path file_;
   Step reached_ = 0;
+  bool was_updated_ = false;
   sim::LogPlace copied_;  // in this epoch
   std::optional<std::uint64_t> inode_at_start_;
 };

@@ -12,6 +12,8 @@ inline constexpr int exit_finished = 0;
 inline constexpr int exit_other = 1;
 inline constexpr int exit_bad_input = 2;
 inline constexpr int exit_resumable = 3;
+/// Only a script's launcher ends so, and only its crew sees that.
+inline constexpr int exit_evicted = 10;
 
 struct Outcome {
   int exit_status = exit_finished;

@@ -56,6 +56,8 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
     // A machine that has left may already have begun the next command, which must not take this one's terms.
     const bool is_leaving = own.phase == Phase::ending && !ranks.are_stuck();
     if (!is_leaving) agreement.turn();
+    if (job.is_served && agreement.dismissal() == Dismissal::evicted)
+      return Outcome{exit_evicted, State::failed, {}};
     if (agreement.dismissal() != Dismissal::none)
       return outcome_of(Fault(explain(agreement, transport.machines())));
     pass_on(own);
@@ -88,7 +90,9 @@ RankWatch AgreementProcess::watch_ranks() const {
 RankHealth AgreementProcess::look(RankWatch& watch) const {
   RankHealth ranks = watch.look(std::chrono::steady_clock::now());
   ranks.are_starved = std::ranges::any_of(notes, &RankNotes::is_starved);
-  ranks.are_ending = ranks.saved >= job.model.last_step || highest_in(notes, &RankNotes::stop) != Stop::none;
+  const bool is_at_end =
+      job.is_served ? highest_in(notes, &RankNotes::is_released) : ranks.saved >= job.model.last_step;
+  ranks.are_ending = is_at_end || highest_in(notes, &RankNotes::stop) != Stop::none;
   return ranks;
 }
 

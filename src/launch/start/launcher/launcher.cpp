@@ -1,7 +1,6 @@
 #include "launch/start/launcher/launcher.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -138,14 +137,8 @@ class Launcher {
     if (const auto shares = shorter.options.find("shares");
         shares != shorter.options.end() && shares->second != "equal" && shares->second != "auto")
       shorter.options.erase(shares);  // Numbers are for the longer list.
-    const Settings settings = session_.known_settings();
-    if (const std::vector<std::string>& racks = settings.racks; racks.size() == list_.count()) {
-      std::vector<std::string> kept;
-      for (const Machine machine : rest) kept.push_back(racks[machine]);
-      shorter.options["racks"] = fmt::to_string(fmt::join(kept, ","));
-    }
-    if (const Machine spares = settings.spares)
-      shorter.options["spares"] = std::to_string(spares - std::min<std::size_t>(spares, lost.size()));
+    for (auto& [name, value] : options_for_only(rest, list_.count(), session_.known_settings()))
+      shorter.options[name] = std::move(value);
     if (const std::size_t processes = session_.ranks_of_members()(rest).size())
       shorter.options["processes"] = std::to_string(processes);
     // Both sides of a cut print such a command, so it must not give the user's word by itself.
@@ -207,6 +200,7 @@ class Launcher {
     }
   }
 
+  /// Those of a script hear of the end from its crew.
   void tell_outsiders(const Outcome& outcome) try {
     if (evicted().empty() || session_.job().is_served) return;
     bid_farewell(*connect_launchers(CallsBack::all, session_.job().manifest, evicted()),
@@ -223,6 +217,8 @@ class Launcher {
     // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
     if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0))
       rejoin_if_damaged(job, request_.host_options);
+    const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
+    job.has_come_in = contains(newcomers, machine_);
     job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
     job.can_be_evicted = job.can_evict && (members.count() > 2 || job.settings.spares > 0);
@@ -236,7 +232,6 @@ class Launcher {
       notes.stop = stop_;
       notes.has_other_disks = state.had_other_disks;
     }
-    const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
     const auto tell = [&](const char* what) {
       if (evicted().empty() && newcomers.empty()) return;
       mention(fmt::format("{}{}{}; this machine now has {}, and the record ends up on {}", what,

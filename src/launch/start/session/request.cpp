@@ -1,6 +1,7 @@
 #include "launch/start/session/request.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/system/files.hpp"
@@ -15,6 +16,18 @@ std::string resume_words(const Request& request) {
 
 std::string remark_on_other_machines(const Request& request) {
   return request.host_options.hosts.empty() ? "" : "  # and likewise on the other machines";
+}
+
+Options options_for_only(const MachineSet& rest, Machine count, const Settings& settings) {
+  Options options;
+  if (settings.racks.size() == count) {
+    std::vector<std::string> racks;
+    for (const Machine machine : rest) racks.push_back(settings.racks[machine]);
+    options["racks"] = fmt::to_string(fmt::join(racks, ","));
+  }
+  if (const Machine spares = settings.spares)
+    options["spares"] = std::to_string(spares - std::min<std::size_t>(spares, count - rest.size()));
+  return options;
 }
 
 Settings early_timeouts(const Request& request) {

@@ -1,6 +1,7 @@
 // The run that a command asks for.
 #pragma once
 
+#include "base/machine_set.hpp"
 #include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/host_options.hpp"
 #include "launch/folder/files/options.hpp"
@@ -41,6 +42,9 @@ struct Request {
 std::string resume_words(const Request& request);
 /// What follows a printed command, as a comment of the shell, if the request has a list of machines.
 std::string remark_on_other_machines(const Request& request);
+
+/// The racks and spares for the `rest` of a list of `count` machines. Spares make up for the others.
+Options options_for_only(const MachineSet& rest, Machine count, const Settings& settings);
 
 /// The timeouts that hold before the folder is entered: those of the request, or else of the folder's run.
 Settings early_timeouts(const Request& request);
