@@ -6,8 +6,6 @@
 namespace spikemux::launch {
 namespace {
 
-/// After an outage, links come back within this long of each other, unless --evict-after is shorter.
-constexpr Duration links_return_within = std::chrono::seconds(10);
 /// A leader that has just begun to call must give all machines the time to answer.
 constexpr Duration shortest_evict_after = std::chrono::seconds(1);
 /// Before it chooses an end of a cut link, they must also have called both, and told it.

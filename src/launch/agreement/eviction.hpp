@@ -8,6 +8,9 @@
 
 namespace spikemux::launch {
 
+/// After an outage, links come back within this long of each other, unless --evict-after is shorter.
+inline constexpr Duration links_return_within = std::chrono::seconds(10);
+
 struct Limits {
   std::optional<Duration> evict_after = {};
   Duration timeout = Duration::max();

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/descriptor.hpp"
-#include "launch/agreement/member_state.hpp"
+#include "launch/agreement/eviction.hpp"
 #include "launch/crew/crew_link.hpp"
 #include "launch/serving/client.hpp"
 #include "launch/status/console.hpp"
@@ -22,7 +22,6 @@ using namespace std::chrono_literals;
 using Packet = nlohmann::json;
 
 constexpr Duration look_period = 10ms;
-constexpr Duration links_return_within = 10s;
 /// A script that has failed waits no longer for silent machines to hear of that.
 constexpr Duration patience_after_failure = 10s;
 /// A launcher that only waits for a place ends sooner.
