@@ -15,7 +15,7 @@ What is stored for a weight that is set to a bound can lie beyond it. So the tab
 Without that number, a weight that was set to 0 would read back as one slice's drift. A weight beyond a bound cannot be the sign by itself, since first weights and new phases have such too.
 A table that 0.9.0 has settled is an ordinary one whose integrals are 0, so it loads as it is. `known_mistakes` 5 covers this bug too.
 
-**Limits.** A set weight mostly reads back exactly, for which c may move by 2e-11 of itself. One that is small beside a slice's drift reads back only to that drift's rounding. If it is set within one slice's drift of a bound, and its drift turns within that slice, it can still touch the bound.
-NEST takes a held spike's share of the last slice with a new `b` or `tau_c`, and we take it with the old one, which held then. With `b` from 0 to 0.05 and a spike 0.5 ms before the change, NEST had 32.081 and we 32.027.
+**Limits.** A set weight mostly reads back exactly, for which c may move by 2e-11 of itself. One that is small beside a slice's drift reads back only to that drift's rounding.
+This mend left [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md), [2321](2321-a-set-dopamine-weight-was-delivered-beyond-its-bound.md) and [2322](2322-held-spikes-met-the-old-dopamine-parameters.md).
 
 **Tests.** `test_unrelated_changes.py`, `test_settled_dopamine.py`, and `tests/data/pynest/dopamine_changes.py` with NEST 3.11's weights.

@@ -16,6 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 4 |
 | [PyNEST scripts](#pynest-scripts) | 1 | 240 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
@@ -473,6 +474,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [2022](2022-aeif-psc-drops-a-second-spike.md) `aeif_psc_exp` and `aeif_psc_alpha` dropped a second spike within a step
 - [2081](2081-an-own-kplus-missed-the-early-spikes.md) a synapse's own Kplus missed its target's early spikes
 - [2170](2170-a-port-without-a-time-constant.md) a model file could reach a port that `tau_syn` has no entry for
+
+## Not yet sorted
+
+- [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md) a dopamine weight that was set near a bound read back wrong
+- [2321](2321-a-set-dopamine-weight-was-delivered-beyond-its-bound.md) a set dopamine weight was delivered beyond its bound
+- [2322](2322-held-spikes-met-the-old-dopamine-parameters.md) held spikes met the old parameters of dopamine
+- [2323](2323-dopamine-synapses-were-changed-between-nests-visits.md) dopamine synapses were read and changed between NEST's visits
 
 ## PyNEST scripts
 

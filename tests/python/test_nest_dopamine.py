@@ -52,6 +52,42 @@ def test_a_weight_beyond_the_bounds_is_refused_after_simulate(weight):
     synapses.weight = before  # They lie on both bounds, which float32 lacks.
 
 
+@pytest.mark.parametrize("key", ["A_plus", "b", "tau_c", "tau_n", "Wmax"])
+@pytest.mark.parametrize(("interval", "further_ms"), [(1, 0.9), (100, 40.0)])
+def test_a_new_default_is_refused_between_nests_visits(key, interval, further_ms):
+    rewarded()
+    nest.GetNodes({"model": TRANSMITTER}).deliver_interval = interval
+    nest.Simulate(further_ms)
+    old = nest.GetDefaults("rewarded", key)
+    with pytest.raises(UnsupportedError, match=f"another {key} for rewarded .* deliver_interval"):
+        nest.SetDefaults("rewarded", {key: old + 1.0})
+    nest.SetDefaults("rewarded", {key: old, "A_minus": 1.0})
+    nest.Simulate(round(100.0 - further_ms, 1))
+    nest.SetDefaults("rewarded", {key: old + 1.0})
+
+
+def test_weights_are_refused_a_slice_or_more_after_nests_visit():
+    synapses = rewarded()
+    nest.GetNodes({"model": TRANSMITTER}).deliver_interval = 100
+    nest.Simulate(0.9)
+    synapses.weight = 10.0
+    assert synapses.weight == [10.0] * 3
+    nest.Simulate(0.1)
+    with pytest.raises(UnsupportedError, match=r"setting weights of rewarded .* \(100 ms\)"):
+        synapses.weight = 20.0
+    for some in synapses, synapses[0]:
+        with pytest.raises(UnsupportedError, match=r"reading weights of rewarded .* \(100 ms\)"):
+            some.get("weight")
+
+
+@pytest.mark.parametrize(("old", "new"), [(200.0, 0.5), (0.5, 200.0)])
+@pytest.mark.parametrize("key", ["tau_c", "tau_n"])
+def test_a_new_time_constant_is_refused_if_one_is_shorter_than_a_slice(key, old, new):
+    rewarded(**{key: old})
+    with pytest.raises(UnsupportedError, match="below min_delay"):
+        nest.SetDefaults("rewarded", {key: new})
+
+
 @pytest.mark.parametrize("is_drawn", [False, True])
 def test_a_first_weight_beyond_the_bounds_is_refused_if_it_is_eligible(is_drawn):
     with pytest.raises(UnsupportedError, match="beyond Wmin or Wmax"):

@@ -98,12 +98,49 @@ def test_a_change_within_a_type_leaves_its_other_weights(change, in_nestml):
     assert learned(change, in_nestml) == pytest.approx(learned(nothing, in_nestml), rel=1e-11)
 
 
+def busy_weights(sets_some):
+    """After each pause, those of the last sources. Their drift often turns at a bound, within a slice."""
+    nest.ResetKernel()
+    rng, delay = np.random.default_rng(4), {"delay": 3.0}
+    trains = [{"spike_times": np.sort(rng.integers(1, 1200, 24)) / 10} for _ in range(25)]
+    parrots = nest.Create("parrot_neuron", 25)
+    nest.Connect(nest.Create("spike_generator", 25, trains), parrots, "one_to_one", delay)
+    nest.Connect(parrots[0], transmitter := nest.Create("volume_transmitter"), syn_spec=delay)
+    common = {"volume_transmitter": transmitter, "tau_n": 10.0, "tau_c": 30.0, "b": 0.2, "Wmax": 2.0}
+    nest.CopyModel("stdp_dopamine_synapse", "rewarded", common)
+    synapse = {"synapse_model": "rewarded", "receptor_type": 1}
+    nest.Connect(parrots[1:13], parrots[13:], syn_spec=synapse | delay)
+    others = []
+    for turn in range(40):
+        nest.Simulate(3.0 if turn % 2 else 1.1)
+        if sets_some:
+            some = nest.GetConnections(parrots[1:7], synapse_model="rewarded")
+            ends = np.add(some.source, some.target) + turn
+            some.weight = wanted = np.array([0.0, 2.0, 2.0**-7, 2.0 - 2.0**-7])[ends % 4].tolist()
+            assert some.weight == pytest.approx(wanted, abs=1e-13)
+        others += nest.GetConnections(parrots[7:13], synapse_model="rewarded").weight
+    return others
+
+
+def test_weights_near_a_bound_read_back_and_leave_the_others():
+    assert busy_weights(True) == pytest.approx(busy_weights(False), abs=1e-12)
+
+
 def change_own_type(others, turn):
     synapses = of("rewarded")
     ends = np.add(synapses.source, synapses.target)
     synapses.weight = wanted = np.array([0.0, 200.0, 30.0])[(ends + turn) % 3].tolist()
     nest.SetDefaults("rewarded", {"A_plus": 0.1 * turn, "b": 0.01 * (turn % 3), "Wmax": 200.0 + 16 * turn**3})
     assert synapses.weight == pytest.approx(wanted, abs=1e-12)
+
+
+def assert_the_reference_follows(folder):
+    nest.ResetKernel()
+    (model,) = folder.glob("kept/*/model")
+    reference = spikemux.reference(model / "model.toml", folder / "plain", changes=model / "changes.log")
+    run = spikemux.Run(model.parent)
+    assert spikemux.compare(run, reference)
+    assert run.report()["weights_digest"] == reference.report()["weights_digest"]
 
 
 def change_other_types(others, turn):
@@ -115,12 +152,31 @@ def change_other_types(others, turn):
 def test_the_reference_follows_such_changes(tmp_path, change, layout):
     kernel.start(Options(out=tmp_path / "kept", run_options=layout))
     learned(change)
+    assert_the_reference_follows(tmp_path)
+
+
+def test_the_reference_follows_weights_near_a_bound(tmp_path):
+    kernel.start(Options(out=tmp_path / "kept", run_options={"processes": 2}))
+    busy_weights(True)
+    nest.Simulate(3.0)
+    assert_the_reference_follows(tmp_path)
+
+
+def test_a_branch_with_narrower_bounds_takes_no_weight_for_a_set_one(tmp_path):
+    kernel.start(Options(out=tmp_path / "kept"))
+    busy_weights(False)
+    nest.Simulate(2.0)
+    nest.SetDefaults("rewarded", {"A_minus": 0.0, "A_plus": 0.0, "tau_c": 3.0})
+    nest.Simulate(30.0)  # The drift all but ends.
+    nest.GetConnections(synapse_model="rewarded").weight = 1.5
+    nest.Simulate(0.1)
+    duration = nest.biological_time + 0.1
     nest.ResetKernel()
-    (model,) = tmp_path.glob("kept/*/model")
-    reference = spikemux.reference(model / "model.toml", tmp_path / "plain", changes=model / "changes.log")
-    run = spikemux.Run(model.parent)
-    assert spikemux.compare(run, reference)
-    assert run.report()["weights_digest"] == reference.report()["weights_digest"]
+    (manifest,) = tmp_path.glob("kept/*/run.json")
+    origin = spikemux.Run(manifest.parent)
+    narrower = {"synapse_type.rewarded.params.Wmax": 0.5}
+    branch = spikemux.branch(origin, tmp_path / "branch", set=narrower, duration=round(duration, 1))
+    assert branch.weights("rewarded")["weight"] == pytest.approx([0.5] * 144, abs=1e-3)
 
 
 def test_a_recovery_keeps_weights_that_were_set_to_a_bound(tmp_path):

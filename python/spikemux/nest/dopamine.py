@@ -12,6 +12,9 @@ from ..nest_rules.synapses import has_transmitter
 from .errors import NESTError, unsupported
 from .links import Link
 from .nodes import Ids, Nodes
+from .settings import Settings
+
+DECAYS = ("tau_c", "tau_n")
 
 
 def any_transmitter(ids: Ids, nodes: Nodes) -> bool:
@@ -29,7 +32,7 @@ def check_transmitters(link: Link, nodes: Nodes) -> None:
             raise NESTError(f"a volume_transmitter cannot be the target of a {link.synapse.name}")
 
 
-def check_new_defaults(link: Link, values: Table) -> None:
+def check_new_defaults(link: Link, values: Table, nodes: Nodes, settings: Settings) -> None:
     """After a Simulate. NEST has let the source's trace decay until now, with the old tau_plus."""
     if not has_transmitter(link.rules.model):
         return
@@ -41,6 +44,36 @@ def check_new_defaults(link: Link, values: Table) -> None:
     ):
         if differs:
             raise unsupported(f"{what} for {link.synapse.name} after Simulate")
+    is_fleeting = min(each[key] for each in (old, new) for key in DECAYS) < settings.delay_ms(
+        settings.slice_steps
+    )
+    for key in ("A_plus", "b", "Wmin", "Wmax", *DECAYS):
+        if new[key] == old[key]:
+            continue
+        what = f"another {key} for {link.synapse.name}"
+        _require_visit(what, link, nodes, settings, within_steps=1)
+        if key in DECAYS and is_fleeting:  # NEST integrates backwards through the last slice.
+            raise unsupported(f"{what} after Simulate, with a tau_c or tau_n below min_delay")
+
+
+def check_present_weights(verb: str, link: Link, nodes: Nodes, settings: Settings) -> None:
+    """After a Simulate. Less than a slice's drift is within the model's accuracy."""
+    if has_transmitter(link.rules.model):
+        _require_visit(f"{verb} weights of {link.synapse.name}", link, nodes, settings, settings.slice_steps)
+
+
+def _require_visit(what: str, link: Link, nodes: Nodes, settings: Settings, within_steps: int) -> None:
+    """NEST's synapses are as of its last visit, and it takes them from there with what they have by then."""
+    transmitter = link.synapse.transmitter
+    assert transmitter is not None
+    creation = nodes.creation_of(transmitter)
+    (slices,) = creation.get(np.array([transmitter - creation.first_node]), "deliver_interval", settings)
+    period = max(abs(int(slices)), 1) * settings.slice_steps
+    if settings.step % period >= within_steps:
+        raise unsupported(
+            f"{what} at a time that is no multiple of deliver_interval times min_delay "
+            f"({settings.delay_ms(period):g} ms)"
+        )
 
 
 def check_new_weights(link: Link, weights: Any) -> None:

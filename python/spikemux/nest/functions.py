@@ -207,7 +207,7 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
         if link.synapse is model and kernel.is_built(link):
             if "weight" in values and "weight" in link.rules.common:
                 raise unsupported(f"a new weight for {model.name} after Simulate")
-            check_new_defaults(link, values)
+            check_new_defaults(link, values, kernel.nodes, kernel.settings)
     if kernel.passed_step > 0:
         for link in kernel.connector.links:
             if (

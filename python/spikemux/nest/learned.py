@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .description import Description
-from .dopamine import check_new_weights
+from .dopamine import check_new_weights, check_present_weights
 from .errors import unsupported
 from .links import Link, Part, pair_keys
 from .listing import Listing, Snapshot
@@ -96,6 +96,7 @@ class LearnedWeights:
         return np.asarray(self._places_of(link)[:, rows])
 
     def get(self, link: Link, rows: NDArray[Any]) -> NDArray[Any]:
+        check_present_weights("reading", link, self._nodes, self._settings)
         weights = np.empty(len(rows))
         for own, _, found, at in self._find(link, rows):
             weights[own] = found["weight"][at]
@@ -149,6 +150,7 @@ class LearnedWeights:
             raise unsupported(f"weights of {link.synapse.name} that are negative")
         link.check_signs(slice(None) if rows is None else rows, weights)
         check_new_weights(link, weights)
+        check_present_weights("setting", link, self._nodes, self._settings)
         self._set_links.add(whole_of(link))
         if (
             rows is None

@@ -100,12 +100,17 @@ void Network::settle(SynapseType changed, const SynapseTypeSpec* renewed) {
   for (auto& [type, modulation] : modulations_) {
     if (type != changed) continue;
     if (modulation.first() < passed_) catch_up(type, modulation);
-    modulation.spare_until_last();
-    if (renewed == nullptr) continue;
+    std::vector<Learned> present;
     for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
-      if (synapse.type != changed) return;
-      lead_to(drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}), *renewed, synapse,
-              state);
+      if (synapse.type == changed)
+        present.push_back(drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}));
+    });
+    const SynapseTypeSpec& spec = renewed != nullptr ? *renewed : present_type(type);
+    modulation.spare_until_last(modulator_of(spec).value().range);
+    modulation.revise(present_type(type), spec, model_.step_ms);
+    auto wanted = present.begin();
+    for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
+      if (synapse.type == changed) lead_to(*wanted++, spec, synapse, state);
     });
   }
 }

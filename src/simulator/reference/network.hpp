@@ -61,7 +61,7 @@ class Network {
   EarlierInput take_pending_input(std::span<const Spike> recent);
   void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);
-  /// Takes the type's synapses to the step that has passed, and their weights on to `weights_step`.
+  /// Takes the type's synapses to the step that has passed.
   void catch_up(SynapseType type, Modulation& modulation);
   Learned drifted(const Synapse& synapse, const SynapseState& state, Step from, Step to,
                   Learned learned) const;

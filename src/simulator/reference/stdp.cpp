@@ -59,7 +59,7 @@ Learned Stdp::learn(const SynapseTypeSpec& type, const Modulation* modulation, c
     const Step from = std::max(trace.last_step, modulation->first());
     const WeightRange range = modulator_of(type).value().range;
     synapse = drift(type, *modulation, trace, from, step, target, delay, synapse, range);
-    if (from < step) synapse.weight = range.clamp(synapse.weight);
+    synapse.weight = modulation->delivered(synapse.weight, step);
   }
   visit_pair_stdp(type, [&](const auto& rule) {
     synapse.weight = learn_by(rule, trace, step, target, delay, synapse.weight);

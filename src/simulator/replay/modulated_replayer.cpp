@@ -46,7 +46,7 @@ Learned ModulatedReplayer::replay(std::uint32_t position, Step delay, Learned sy
     }
     if (!is_spike) break;
     synapse = catching_up_.between(std::exchange(from, passage.step), passage.step, ends, synapse);
-    synapse.weight = catching_up_.range().clamp(synapse.weight);
+    synapse.weight = sources_.modulations().find(type_)->delivered(synapse.weight, passage.step);
     const double now = static_cast<double>(passage.step) - delay;
     while (gap->end < now) ++gap;
     AtSourceSpike seen = passage.seen;

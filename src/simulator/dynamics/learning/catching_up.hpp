@@ -28,7 +28,6 @@ class CatchingUp {
   CatchingUp(const SynapseTypeSpec& type, double step_ms, const Modulation& modulation,
              const SpikeHistory& history);
 
-  WeightRange range() const { return range_; }
   /// The step that a stored synapse is of.
   Step stored_step(const SourceTrace& source) const {
     return std::max(source.last_step, modulation_.first());

@@ -1,5 +1,6 @@
 #include "simulator/dynamics/learning/modulation.hpp"
 
+#include <bit>
 #include <cmath>
 
 #include "simulator/numerics/math.hpp"
@@ -17,7 +18,37 @@ double integral_of_decay(double rate, double step_ms) {
   return rate == 0 ? step_ms : -math::expm1(-rate * step_ms) / rate;
 }
 
+/// What one step does.
+struct StepFactors {
+  StepFactors(const DeclaredModulator& rule, double step_ms)
+      : level_decay(math::exp(-step_ms / rule.tau_ms)),
+        own_decay(std::max(tiny, math::exp(-step_ms / rule.own_tau_ms))),
+        of_level(rule.gain * integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms)),
+        of_baseline(rule.baseline * integral_of_decay(1 / rule.own_tau_ms, step_ms)) {}
+  bool operator==(const StepFactors&) const = default;
+
+  double gain(double level) const { return level * of_level - of_baseline; }
+
+  double level_decay, own_decay, of_level, of_baseline;
+};
+
+bool is_odd(double value) { return (std::bit_cast<std::uint64_t>(value) & 1) != 0; }
+
+/// One that lies within the bounds stays as it is.
+double unmarked(double stored, WeightRange range) {
+  return is_odd(stored) ? 2 * range.clamp(stored) - stored : stored;
+}
+
 }  // namespace
+
+double marked(double weight, WeightRange range) {
+  const bool is_within = range.clamp(weight) == weight, is_low = weight - range.low < range.high - weight;
+  const double bound = is_low ? range.low : range.high;
+  double stored = is_within ? 2 * bound - weight : weight;
+  while (std::isfinite(stored) && (stored == bound || is_odd(stored) != is_within))
+    stored = std::nextafter(stored, is_low ? any_weight.low : any_weight.high);
+  return stored;
+}
 
 std::uint64_t Modulation::next_catch_up(const SynapseTypeSpec& type, Step first) {
   return std::min((std::uint64_t{first} + period - 1) / period * period, type.next_change(first));
@@ -38,19 +69,37 @@ void Modulation::extend(const SynapseTypeSpec& type, double step_ms, std::span<c
     return extend(type, step_ms, counts.subspan(in_phase));
   }
   const DeclaredModulator rule = modulator_of(type.in_step(last() + 1)).value();
-  const double level_decay = math::exp(-step_ms / rule.tau_ms);
-  const double own_decay = std::max(tiny, math::exp(-step_ms / rule.own_tau_ms));
-  const double of_level = rule.gain * integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms);
-  const double of_baseline = rule.baseline * integral_of_decay(1 / rule.own_tau_ms, step_ms);
+  const StepFactors step(rule, step_ms);
   for (const std::uint64_t count : counts) {
-    const double gain = level_ * of_level - of_baseline;
-    const bool turns = gain != 0 && std::exchange(is_falling_, gain < 0) != (gain < 0);
-    const bool begins_segment = turns || points_.back().decay < least_decay;
-    const Point before = begins_segment ? Point() : points_.back();
-    append({before.integral + before.decay * gain, before.decay * own_decay}, begins_segment);
-    level_ =
-        (std::abs(level_) < tiny ? 0 : level_ * level_decay) + static_cast<double>(count) * rule.increment;
+    add_step(step.gain(level_), step.own_decay);
+    level_ = (std::abs(level_) < tiny ? 0 : level_ * step.level_decay) +
+             static_cast<double>(count) * rule.increment;
   }
+}
+
+void Modulation::revise(const SynapseTypeSpec& type, const SynapseTypeSpec& renewed, double step_ms) {
+  const StepFactors was(modulator_of(type).value(), step_ms), is(modulator_of(renewed).value(), step_ms);
+  if (was == is) return;
+  const auto gain_before = [&](const StepFactors& step, std::size_t steps) {
+    double decay = 1;  // Its floor keeps a very short time constant from swamping the weights.
+    for (; steps > 0; --steps) decay = std::max(least_decay, decay * step.level_decay);
+    return step.gain(level_ / decay);
+  };
+  const std::vector<Point> old = std::exchange(points_, {Point()});
+  ends_.clear();
+  for (std::size_t at = 1; at < old.size(); ++at) {
+    // Only the difference is added, so the transmitter's spikes of these steps stay where they were.
+    const Point before = old[at].segment == old[at - 1].segment ? old[at - 1] : Point();
+    const double change = gain_before(is, old.size() - at) - gain_before(was, old.size() - at);
+    add_step((old[at].integral - before.integral) / before.decay + change, is.own_decay);
+  }
+}
+
+void Modulation::add_step(double gain, double own_decay) {
+  const bool turns = gain != 0 && std::exchange(is_falling_, gain < 0) != (gain < 0);
+  const bool begins_segment = turns || points_.back().decay < least_decay;
+  const Point before = begins_segment ? Point() : points_.back();
+  append({before.integral + before.decay * gain, before.decay * own_decay}, begins_segment);
 }
 
 void Modulation::append(Point point, bool begins_segment) {
@@ -67,11 +116,21 @@ void Modulation::forget_until(Step step) {
 }
 
 Step Modulation::pass_spared(Learned& synapse, Step from, Step to, WeightRange range) const {
-  if (to <= from || range.clamp(synapse.weight) == synapse.weight) return from;
+  if (to <= from || (range.low == any_weight.low && range.high == any_weight.high)) return from;
   const Step reached = std::min(to, spared_until_);
+  if (spared_range_.clamp(synapse.weight) == synapse.weight) {
+    advance_within(synapse, from, reached, spared_range_);
+    return reached;
+  }
+  synapse.weight = unmarked(synapse.weight, spared_range_);
   advance_within(synapse, from, reached, any_weight);
-  if (reached == spared_until_) synapse.weight = range.clamp(synapse.weight);
+  synapse.weight =
+      reached == spared_until_ ? spared_range_.clamp(synapse.weight) : marked(synapse.weight, spared_range_);
   return reached;
+}
+
+double Modulation::delivered(double stored, Step step) const {
+  return step < spared_until_ ? spared_range_.clamp(unmarked(stored, spared_range_)) : stored;
 }
 
 const Modulation::Point* Modulation::pass_segments(Learned& synapse, const Point& from, std::uint32_t until,
@@ -91,6 +150,8 @@ void Modulation::save(ByteWriter& out) const {
   if (spared_until_ > first_) {
     out.varint(0);  // Release 0.9.0 refuses this, as a course without points.
     out.varint(spared_until_);
+    out.put(spared_range_.low);
+    out.put(spared_range_.high);
   }
   out.varint(points_.size());
   for (std::uint32_t segment = 0; const Point& point : points_) {
@@ -107,6 +168,7 @@ void Modulation::load(ByteReader& in) {
   std::size_t points = in.count(2 * sizeof(double));
   if (points == 0) {
     spared_until_ = static_cast<Step>(in.varint());
+    spared_range_ = {in.get<double>(), in.get<double>()};
     points = in.count(2 * sizeof(double));
   }
   if (points == 0) throw FormatError("a modulator's stored course is empty");
@@ -133,17 +195,28 @@ Learned leading_to(Learned wanted, Learned stored, WeightRange range, const ToPr
   stored.weight = wanted.weight;
   for (int round = 0; round < rounds; ++round) {
     const double miss = wanted.weight - to_present(stored, any_weight).weight;
-    if (miss == 0) return stored;
+    if (miss == 0) break;
     stored.weight += miss;
   }
-  // The sum may skip the wanted weight's last bit, which a script would see. The trace moves it more finely.
+  const bool meets_no_bound = range.clamp(stored.weight) == stored.weight &&
+                              to_present(stored, range).weight == to_present(stored, any_weight).weight;
+  const auto as_stored = [&](double weight, double own) {
+    return Learned{meets_no_bound ? weight : marked(weight, range), own};
+  };
+  const auto hits = [&](Learned synapse) { return to_present(synapse, range).weight == wanted.weight; };
+  const Learned found = as_stored(stored.weight, stored.own);
+  if (hits(found)) return found;
+  // The sum may skip the wanted weight's last bit, which a script would see.
   for (int exponent = -52; exponent <= -36; ++exponent) {
     for (const double sign : {1.0, -1.0}) {
-      const Learned nudged = {stored.weight, stored.own + sign * std::ldexp(stored.own, exponent)};
-      if (to_present(nudged, range).weight == wanted.weight) return nudged;
+      const double factor = 1 + std::ldexp(sign, exponent);
+      for (const Learned nudged :
+           {as_stored(stored.weight * factor, stored.own), as_stored(stored.weight, stored.own * factor)}) {
+        if (hits(nudged)) return nudged;
+      }
     }
   }
-  return stored;
+  return found;
 }
 
 Modulations::Modulations(const Model& model) {

@@ -14,12 +14,17 @@
 #include <limits>
 #include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
+
+/// A spared weight is stored beyond a bound. One that lies within the bounds is mirrored at the nearer for
+/// that, and its last bit tells so.
+double marked(double weight, WeightRange range);
 
 class Modulation {
  public:
@@ -49,9 +54,18 @@ class Modulation {
   void extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts);
   /// Once all synapses are caught up to that step.
   void forget_until(Step step);
-  /// A script's weights are those of last(), so what is stored for them may lie beyond a bound. Such a weight
-  /// is not clipped before that step, except at its source's spike.
-  void spare_until_last() { spared_until_ = last(); }
+  /// A script's weights are those of last(), and the way to one may lead beyond a bound. So a marked() weight
+  /// is not clipped before that step, except at its source's spike. Until then `range` holds, also in a
+  /// branch. Returns whether that step is new.
+  bool spare_until_last(WeightRange range) {
+    spared_range_ = range;
+    return std::exchange(spared_until_, last()) != last();
+  }
+  /// The weight at its source's spike, to which it has been advanced.
+  double delivered(double stored, Step step) const;
+  /// Gives the steps from first() on the parameters of `renewed`. NEST delivers their spikes after a script's
+  /// change, and works the level out backwards from the present for them.
+  void revise(const SynapseTypeSpec& type, const SynapseTypeSpec& renewed, double step_ms);
 
   /// Takes a synapse through the time after step `from`, up to step `to`, if that is later.
   void advance(Learned& synapse, Step from, Step to, WeightRange range) const {
@@ -92,12 +106,15 @@ class Modulation {
   /// Moves on to the start of a later segment, and returns that.
   const Point* pass_segments(Learned& synapse, const Point& from, std::uint32_t until,
                              WeightRange range) const;
+  /// By which the integral grows, and the own trace falls.
+  void add_step(double gain, double own_decay);
   void append(Point point, bool begins_segment);
 
   Step first_ = 0;
   double level_;
   bool is_falling_ = false;  // the integral, in the last segment
   Step spared_until_ = 0;
+  WeightRange spared_range_;
   std::vector<Point> points_ = {Point()};  // from first_ on
   std::vector<Point> ends_;                // of all segments but the last
 };

@@ -130,14 +130,17 @@ class RulePass {
                                weight),
                 d, &columns_.weights[i]);
       hn::Store(hn::IfThenElse(is_plain, own_at_start * decay, own), d, &columns_.owns[i]);
-      for (auto bits = bits_of(d, hn::And(is_early, moves), lanes); bits != 0; bits &= bits - 1)
+      // A target's spike of the same step may have taken a spared weight all the way.
+      for (auto bits = bits_of(d, delivers ? is_early : hn::And(is_early, moves), lanes); bits != 0;
+           bits &= bits - 1)
         crossing[crossings++] = static_cast<std::uint8_t>(i + std::countr_zero(bits));
     }
     for (const std::size_t i : std::span(crossing).first(crossings)) {
       if (i >= size) break;
       Learned synapse = {columns_.weights[i], columns_.owns[i]};
       modulation_->advance(synapse, static_cast<Step>(froms[i]), static_cast<Step>(tos[i]), range);
-      columns_.weights[i] = delivers ? range.clamp(synapse.weight) : synapse.weight;
+      columns_.weights[i] =
+          delivers ? modulation_->delivered(synapse.weight, static_cast<Step>(tos[i])) : synapse.weight;
       columns_.owns[i] = synapse.own;
     }
   }

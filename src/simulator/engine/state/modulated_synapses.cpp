@@ -5,21 +5,24 @@
 namespace spikemux::sim {
 namespace {
 
-/// Takes the type's synapses to `step`, from where `renewed` is to lead them to the same present.
-void bring_forward(Network& network, Workers& workers, const SpikeHistory& history, SynapseType type,
-                   Step step, const std::optional<CatchingUp>& renewed = {}) {
-  const CatchingUp catching_up = catching_up_of(network, history, type).value();
+/// Stores change(ends, stored) for each of the type's synapses.
+template <class Change>
+void change_all(Network& network, Workers& workers, SynapseType type, const Change& change) {
   LearningRows rows(network, all_slices, type);
   workers.run([&](Worker worker) {
     rows.pass(worker, [&](const LearningRow& row) {
-      const Step from = catching_up.stored_step(*row.trace);
-      for (std::size_t i = 0; i < row.targets.size(); ++i) {
-        const CatchingUp::Ends ends = {*row.trace, row.targets[i], row.delays[i]};
-        Learned synapse = catching_up.between(from, step, ends, learned_at(row.weights[i]));
-        if (renewed) synapse = renewed->leading_to(catching_up.present(ends, synapse), ends, synapse);
-        store(synapse, row.weights[i]);
-      }
+      for (std::size_t i = 0; i < row.targets.size(); ++i)
+        store(change({*row.trace, row.targets[i], row.delays[i]}, learned_at(row.weights[i])),
+              row.weights[i]);
     });
+  });
+}
+
+void bring_forward(Network& network, Workers& workers, const SpikeHistory& history, SynapseType type,
+                   Step step) {
+  const CatchingUp catching_up = catching_up_of(network, history, type).value();
+  change_all(network, workers, type, [&](const CatchingUp::Ends& ends, Learned stored) {
+    return catching_up.between(catching_up.stored_step(ends.source), step, ends, stored);
   });
 }
 
@@ -72,10 +75,16 @@ void settle_modulated(Network& network, Workers& workers, const SpikeHistory& hi
       bring_forward(network, workers, history, type, passed);
       modulation.forget_until(passed);
     }
-    modulation.spare_until_last();
-    if (renewed == nullptr) continue;
-    bring_forward(network, workers, history, type, passed,
-                  CatchingUp(*renewed, network.model().step_ms, modulation, history));
+    const Modulation old_course = modulation;
+    const double step_ms = network.model().step_ms;
+    const SynapseTypeSpec& old = network.stores()[network.row_types().all_of(type).front()].type();
+    const SynapseTypeSpec& spec = renewed != nullptr ? *renewed : old;
+    if (!modulation.spare_until_last(modulator_of(spec).value().range) && renewed == nullptr) continue;
+    modulation.revise(old, spec, step_ms);
+    const CatchingUp before(old, step_ms, old_course, history), after(spec, step_ms, modulation, history);
+    change_all(network, workers, type, [&](const CatchingUp::Ends& ends, Learned stored) {
+      return after.leading_to(before.present(ends, stored), ends, stored);
+    });
   }
 }
 

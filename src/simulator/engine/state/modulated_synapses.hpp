@@ -26,7 +26,7 @@ std::optional<CatchingUp> catching_up_of(Network& network, const SpikeHistory& h
 void catch_up(Network& network, Workers& workers, const SpikeHistory& history, Step step);
 
 /// Before a script sets that type's weights, or gives it the parameters of `renewed`: catches its synapses up
-/// to the step that has `passed`. New parameters leave them as they are in the script's present.
+/// to the step that has `passed`. They stay as they are in the script's present.
 void settle_modulated(Network& network, Workers& workers, const SpikeHistory& history, SynapseType changed,
                       Step passed, const SynapseTypeSpec* renewed);
 
