@@ -28,5 +28,6 @@ def test_a_touched_run_can_be_read_and_goes_on_only_when_accepted(lab, name):
     assert manifest["judged_for"] == 5 and REASON in manifest["earlier_results"]
 
 
-def test_a_run_whose_script_changed_nothing_goes_on_unasked(lab):
-    assert DOUBT not in lab.call("resume", "unchanged", *LONGER).stderr
+@pytest.mark.parametrize("name", ["unchanged", "unchanged-branch"])
+def test_a_run_whose_script_changed_nothing_goes_on_unasked(lab, name):
+    assert DOUBT not in lab.call("resume", name, *LONGER).stderr
