@@ -57,8 +57,8 @@ class MachineMemory {
   virtual Claims claims() = 0;
 };
 
-/// Rank 0's `address`, `candidates` and `open` count. The user's word counts if any process has it, and only
-/// until the call has first loaded its state.
+/// Rank 0's `address` and `candidates` count. Others use their `open` only while it is missing. The user's
+/// word counts if any process has it, and only until the call has first loaded its state.
 struct WitnessOptions {
   /// A folder, or a name with "://" that `open` knows. If it is empty, the run keeps the witness that its
   /// files name. If they name another one, the record moves here.

@@ -144,13 +144,17 @@ bool Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, b
 
 WitnessLine& Custody::line_to(const WitnessName& name) {
   if (const auto found = lines_.find({name.address, name.key}); found != lines_.end()) return found->second;
-  const auto& open = options_.witness.open;
-  if (!open && !is_folder_address(name.address))
-    throw InputError(fmt::format("this program cannot reach the witness {}", name.address));
   return lines_
       .try_emplace({name.address, name.key}, communicator_.scheduler(), name,
-                   open ? open(name.address, name.key) : open_folder_witness(name.address, name.key))
+                   open_named(options_.witness, name))
       .first->second;
+}
+
+std::unique_ptr<Witness> open_named(const WitnessOptions& options, const WitnessName& name) {
+  if (options.open) return options.open(name.address, name.key);
+  if (!is_folder_address(name.address))
+    throw InputError(fmt::format("this program cannot reach the witness {}", name.address));
+  return open_folder_witness(name.address, name.key);
 }
 
 }  // namespace spikemux::checkpoint

@@ -73,6 +73,9 @@ class Custody {
   std::string lost_;
 };
 
+/// Throws InputError if this program cannot.
+std::unique_ptr<Witness> open_named(const WitnessOptions& options, const WitnessName& name);
+
 /// Whether a witness's address is a folder.
 inline bool is_folder_address(std::string_view address) { return address.find("://") == std::string::npos; }
 

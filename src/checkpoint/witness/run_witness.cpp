@@ -1,8 +1,10 @@
 #include "checkpoint/witness/run_witness.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
@@ -32,11 +34,16 @@ std::string folder_text(const Context& context) {
   return (std::filesystem::absolute(context.folder) / "").lexically_normal().parent_path().string();
 }
 
+/// Each has two digests. By the second, a machine that is resumed on another port is still itself.
 std::vector<Digest> members_of(const Context& context) {
   const Machines& machines = context.communicator.machines();
-  const Digest own = checksum(text_bytes(machines.name(machines.of(context.rank()))),
-                              checksum(text_bytes(folder_text(context))));
-  return union_of_all(context.communicator, {own});
+  const std::string& name = machines.name(machines.of(context.rank()));
+  const Digest folder = checksum(text_bytes(folder_text(context)));
+  std::array<char, 256> host{};  // Tunnels can give several machines one address.
+  gethostname(host.data(), host.size() - 1);
+  const std::string place = fmt::format("{} {}", name.substr(0, name.rfind(':')), host.data());
+  return union_of_all(context.communicator,
+                      {checksum(text_bytes(name), folder), checksum(text_bytes(place), folder)});
 }
 
 std::string place_of(const Context& context) {
@@ -57,7 +64,8 @@ RunWitness::RunWitness(Communicator& communicator, const RunOptions& options, Ru
     : communicator_(communicator),
       options_(options),
       observer_(observer),
-      custody_(communicator, options, observer) {}
+      custody_(communicator, options, observer),
+      stand_by_(communicator, options.witness) {}
 
 void RunWitness::consult(Context& context, Epoch remembered) {
   const WitnessOptions& own = options_.witness;
@@ -224,6 +232,7 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
   claims = concatenate_all(communicator_, claims);
   remember(claims, !context.witness_name);
   if (context.witness_name) {
+    if (context.rank() != 0 && !claims.empty()) stand_by_.add_claim(*context.witness_name, claims.front());
     communicator_.barrier(Channel::main);
     bool has_won = false;
     if (context.rank() == 0) {

@@ -3,6 +3,7 @@
 
 #include "checkpoint/witness/custody.hpp"
 #include "checkpoint/witness/roll_of_disks.hpp"
+#include "checkpoint/witness/stand_by.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -58,7 +59,8 @@ class RunWitness {
   Communicator& communicator_;
   const RunOptions& options_;
   RunObserver& observer_;
-  Custody custody_;  // Only rank 0 uses it.
+  Custody custody_;   // Only rank 0 uses it.
+  StandBy stand_by_;  // Only the others do.
   bool has_recovered_ = false;
   Epoch newest_epoch_ = 0;
 

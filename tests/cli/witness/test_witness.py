@@ -11,7 +11,6 @@ import pytest
 from cluster import Cluster, kill_all, signal_all, with_shorter_list
 from earlier import DATA, files_of
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, until
 from witnesses import (
     LOST_STEPS,
@@ -206,19 +205,24 @@ def test_resuming_a_copy_does_not_displace_a_live_run(lab):
     cluster.finish()
 
 
-@open_bug(1409, "only the first machine shows the witness that a run is live")
-def test_nor_a_run_that_waits_for_its_first_machine(lab):
+@pytest.mark.parametrize("fault", ["paused", "down"])
+def test_nor_a_run_that_waits_for_its_first_machine(lab, fault):
     cluster, copies = Cluster(lab, 2), Cluster(lab, 2)
     runs = cluster.start_endless(2)
-    signal_all(runs[0], signal.SIGSTOP)
+    signal_all(runs[0], signal.SIGSTOP) if fault == "paused" else kill_all(runs[:1])
     runs[1].when_waiting_for([0])
     copies.folders = [f"copy-{folder}" for folder in cluster.folders]
     for folder, copy in zip(cluster.folders, copies.folders, strict=True):
         # The waiting machine goes on replacing its status files.
         shutil.copytree(lab.path / folder, lab.path / copy, ignore=shutil.ignore_patterns("status"))
-    statuses = ends(resume_all(copies, *lab.soon(*cluster.folders)))
-    assert statuses in ([0, 0], [2, 2])
-    demand(statuses == [2, 2], "the copy went on")
+    assert "still going on in" in refusal(resume_all(copies, *lab.soon(*cluster.folders)))
+    if fault == "paused":
+        signal_all(runs[0], signal.SIGCONT)
+    else:
+        runs[0] = cluster.resume(0)
+    runs[1].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
 
 
 @pytest.mark.parametrize("machines", [1, 2])
