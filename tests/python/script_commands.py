@@ -9,7 +9,9 @@ import spikemux
 
 
 def environment():
-    path = os.pathsep.join([str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH", "")])
+    path = os.pathsep.join(
+        filter(None, [str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH")])
+    )
     return os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
 
 

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 import spikemux
-from known_bugs import demand, open_bug
 from script_commands import python, run_text
 from spikemux.program import program_path
 
@@ -199,7 +198,6 @@ if __name__ == "__main__":
     assert spikemux.Run(tmp_path / "kept/run-1").report()["last_step"] == 2
 
 
-@open_bug(1291, "a worker that unpickles a function first takes the script's modules for Python's")
 def test_a_pickled_function_reaches_a_worker_beside_a_namesake_of_pythons_modules(tmp_path):
     (tmp_path / "numbers.py").write_text("SIZES = [1, 2]")
     text = """
@@ -212,8 +210,7 @@ if __name__ == "__main__":
     print(worker.exitcode)
 """
     result = run_text(text, folder=tmp_path)
-    assert result.stdout == "0\n" or "'numbers'" in result.stderr
-    demand(result.stdout == "0\n")
+    assert result.stdout == "0\n", result.stderr
 
 
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):

@@ -4,9 +4,9 @@ import os
 import sys
 from pathlib import Path
 
+from ..namesakes import SCRIPT_FOLDER, forget_namesakes
 from .errors import PACKAGE
 from .kernel import current
-from .namesakes import SCRIPT_FOLDER, forget_namesakes
 from .options import VARIABLE, Options
 from .workers import ON_PATH, prepare_workers
 
