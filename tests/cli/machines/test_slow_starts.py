@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from cluster import Cable, Cluster
 from gates import Gates, model_in, needs_gates
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MOCKS, MODEL, send, until
 
 
@@ -216,7 +215,6 @@ def test_a_machine_that_comes_back_late_and_hangs_is_evicted_in_time(lab, monkey
 
 
 @needs_gates
-@open_bug(1177, "a new disk waits for the model of machines that have refused the command")
 def test_a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others(lab, monkeypatch):
     cluster = Cluster(lab, 2).run_until(50)
     cluster.folders[1] = "new"
@@ -226,5 +224,4 @@ def test_a_new_disk_that_is_slow_to_get_the_model_refuses_with_the_others(lab, m
     with gates.closed("mkdir", "new/model."):
         new = cluster.resume(1, "--duration", 10, "--timeout", 3)
         assert holder.end() == 2 and "already saved" in holder.log
-    assert new.end() in (2, 3)
-    demand(new.end() == 2, new.log)
+    assert new.end() == 2 and "already saved" in new.log and not (lab.path / "new").exists()

@@ -143,6 +143,18 @@ std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft&
   }
 }
 
+/// They leave, and a corrected command could not go on under these terms.
+void Startup::refuse_if_all_holders_do(Digest model) const {
+  std::string objection;
+  for (const auto& [member, theirs] : agreement_.states()) {
+    if (!files_held_by(member, model)) continue;
+    if (theirs.objection.empty() || !theirs.has_command_of(state())) return;
+    objection = theirs.objection;
+  }
+  if (!objection.empty())
+    throw InputError("the machines that have the model refuse the command: " + objection);
+}
+
 /// Asks one more member for its state, and takes a tick.
 void Startup::look_for_holders() {
   last_asked_ = (last_asked_ + 1) % machines_.processes();
@@ -180,7 +192,10 @@ std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const st
     for (const auto end = scheduler_->now() + patience; scheduler_->now() < end;) {
       turn({source});
       std::optional<Bytes> chunk = model_transfer_.take_chunk();
-      if (!chunk) continue;
+      if (!chunk) {
+        refuse_if_all_holders_do(model);
+        continue;
+      }
       clock_.note_news();
       chunk_bytes_ = scheduler_->now() - asked < tick / 2 ? 2 * chunk_bytes_ : chunk_bytes_ / 2;
       return chunk;

@@ -62,6 +62,7 @@ class Startup {
   std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
                                    std::uint64_t offset);
   void look_for_holders();
+  void refuse_if_all_holders_do(Digest model) const;
   void turn(const MachineSet& awaited);
   void turn_until(const std::function<bool()>& is_done);
   void limit_loading(Duration waited) const;
