@@ -1,6 +1,6 @@
 # Bug 1261: a zeroed later block of the folder `slices` stops every resume
 
-**Mended for `--hosts`.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
+**Mended for the program, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
 
 **How it shows.** On one of three ext4 disks, `checkpoints/slices` has grown beyond one block, and a later block is zeroed. Each `resume` exits with status 3, "cannot create" and "Structure needs cleaning". No saved step is lost.
 
@@ -9,6 +9,8 @@
 **Fix.** With `--hosts`, a rank that cannot make a name because the file system is corrupt leaves the empty file `is-broken` in the folder, and ends as if it had died.
 Its launcher then [sets the whole folder aside](1262-a-broken-inode-at-the-top-of-a-folder.md), and joins the others again.
 
-**What remains open.** An MPI job with a folder on each node, and an application of the library, have no launcher. There the user renames the folder, and resumes.
+Under MPI the rank leaves the same file, the job ends with status 3, and the next one sets the folder aside.
 
-**Tests.** `test_a_folder_that_takes_no_new_name_stops_no_run` in `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun` is an expected failure.
+**What remains open.** With [an application of the library](1262-a-broken-inode-at-the-top-of-a-folder.md), the user renames the folder, and resumes.
+
+**Tests.** `test_a_folder_that_takes_no_new_name_stops_no_run` and `…_stops_only_one_job` in `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun` is an expected failure.

@@ -1,6 +1,6 @@
 # Bug 1262: a broken inode at the top of a run's folder stops every resume
 
-**Mended for `--hosts`.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
+**Mended for the program, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
 
 **How it shows.** On one of three ext4 disks, the inode of `run.json`, `checkpoints`, `record` or `model` is broken. Each `resume` exits with status 3, "cannot examine" and "Structure needs cleaning", though the other disks have everything. No saved step is lost.
 
@@ -15,7 +15,12 @@ The launcher looks at the run's names at the top before it enters. Nothing is re
 
 Second names for the four entries were weighed. They would have to reach every reader, and would not help with the next broken name.
 
-**What remains open.** An MPI job with a folder on each node, and an application of the library, have no launcher. A folder that is a mount point, holds the working folder, or lies in one that the user may not
+**Under MPI** each rank takes the same look before it enters, and a node's ranks take turns by a lock on the folder itself. Ranks have no `machine-N.json`, so every epoch keeps the empty file `has-other-disks` in a folder that is one of several, and removes it from one that is not.
+A run of an earlier release gets it at its first resume. The marks tell the same, but lie in `checkpoints`, which may be what is broken.
+Asking the other ranks whether their folder is intact was rejected: a cache of NFS could make a job's only folder pass for two.
+
+**What remains open.** The library does not rename its application's folder. It holds no lock on that, so a process that wakes late could take the folder from its successor, and the application may be using other files there.
+A folder that is a mount point, holds the working folder, or lies in one that the user may not
 write to cannot be renamed. There the user empties or replaces the folder, and resumes.
 
 **Tests.** `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.

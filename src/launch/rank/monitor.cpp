@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/guards/broken_folder.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/status/facts.hpp"
 #include "spikemux/record.hpp"
@@ -91,6 +92,13 @@ void Monitor::on_start(Step step) {
   simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
+}
+
+void Monitor::on_disks(Machine count) {
+  notes_.has_other_disks = count > 1;
+  if (!speaks_for_folder()) return;
+  note_other_disks(job_.folder, count > 1 && job_.launchers.empty(),
+                   *disk_watch_.watch(make_guarded_disk(job_.folder, job_.check_folder)));
 }
 
 void Monitor::check_terms_on_disk() {

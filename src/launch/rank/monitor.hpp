@@ -63,7 +63,7 @@ class Monitor final : public RunObserver {
 
   /// Call it before an epoch's first collective, so that the launcher knows of it before any disk does.
   void on_join();
-  void on_disks(Machine count) override { notes_.has_other_disks = count > 1; }
+  void on_disks(Machine count) override;
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;

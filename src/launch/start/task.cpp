@@ -8,6 +8,7 @@
 
 #include "base/reading.hpp"
 #include "base/release.hpp"
+#include "launch/folder/guards/broken_folder.hpp"
 #include "launch/start/members/machine_list.hpp"
 #include "launch/start/members/muster.hpp"
 #include "launch/start/members/rendezvous.hpp"
@@ -100,6 +101,11 @@ class StartedRank {
       throw InputError(
           "--evict-after needs --hosts: under mpirun or srun, a lost machine ends the job, and resume goes "
           "on");
+    }
+    if (mpi_ && task_.size > 1) {
+      const Deputy deputy(
+          {.when = "before the run started", .look = [this] { look_out(); }, .end_now = end_now()});
+      give_up_broken_folder(request_, Role::rank);
     }
     session_.emplace(request_, group());
     sign = {};
@@ -246,7 +252,10 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    const Job& job = session_->job();
+    Job job = session_->job();
+    job.on_failed_creation = [this](const DiskError& error) {  // for the next job
+      if (tells_of_corruption(error)) note_broken_folder(request_.folder, Role::rank);
+    };
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     return run_rank(job, {*transport_, session_->status(), notes_, cores, 0, task_.rank == 0, end_now(),

@@ -5,7 +5,8 @@ import errno
 import pytest
 from cluster import Cluster
 from gates import needs_gates
-from lab import MOCKS
+from lab import MOCKS, MODEL
+from mpi import needs_mpi, on_nodes
 
 pytestmark = needs_gates
 
@@ -62,3 +63,39 @@ def test_a_runs_only_folder_is_never_set_aside(lab, monkeypatch, machines):
     corrupt(lab, monkeypatch, "name", "run", "checkpoints")
     runs = [cluster.resume(each, "--duration", 90) for each in cluster.all]
     assert [run.end() for run in runs] == [3] * machines and set_aside(lab) == []
+
+
+def job(lab, *words, nodes="abbc"):
+    return on_nodes(lab, nodes, *words, "--threads", 1, "--checkpoint-every", 30).end()
+
+
+@needs_mpi
+@pytest.mark.parametrize("node, name", [("a", "run.json"), ("b", "checkpoints"), ("b", "lock")])
+def test_a_jobs_node_with_a_broken_inode_goes_on_with_an_empty_folder(lab, monkeypatch, node, name):
+    command = ("run", MODEL, "--out", "run", "--resume", "--witness", lab.path)
+    assert job(lab, *command, "--duration", 60) == 0
+    (lab.path / node / "run/notes.txt").write_text("mine")
+    corrupt(lab, monkeypatch, "name", f"{node}/run", name)
+    assert job(lab, *command, "--duration", 90) == 0
+    assert [each.parent.name for each in lab.path.glob("*/run.broken-*")] == [node]
+    assert (lab.path / node / "run/notes.txt").read_text() == "mine"
+    assert lab.report("a/run")["first_step"] == 600
+    lab.check("a/run")
+
+
+@needs_mpi
+def test_a_folder_that_takes_no_new_name_stops_only_one_job(lab, monkeypatch):
+    assert job(lab, "run", MODEL, "--out", "run", "--duration", 60, "--witness", lab.path) == 0
+    corrupt(lab, monkeypatch, "mkdir", "b/run/checkpoints")
+    assert [job(lab, "resume", "run", "--duration", 90) for _ in range(2)] == [3, 0]
+    assert lab.report("a/run")["first_step"] == 600
+    lab.check("a/run")
+
+
+@needs_mpi
+def test_a_folder_that_has_become_a_jobs_only_one_is_never_set_aside(lab, monkeypatch):
+    assert job(lab, "run", MODEL, "--out", "run", "--duration", 60, "--witness", lab.path, nodes="ab") == 0
+    assert job(lab, "resume", "run", "--duration", 90, nodes="aa") == 0
+    corrupt(lab, monkeypatch, "name", "a/run", "checkpoints")
+    assert job(lab, "resume", "run", "--duration", 120, nodes="aa") == 3
+    assert not [*lab.path.glob("*/run.broken-*")]

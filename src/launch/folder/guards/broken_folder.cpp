@@ -1,6 +1,8 @@
 #include "launch/folder/guards/broken_folder.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,9 +19,11 @@ namespace spikemux::launch {
 namespace {
 
 constexpr std::string_view note_name = "is-broken";
+constexpr std::string_view other_disks_name = "has-other-disks";
 
 bool is_of_run(std::string_view name) {
-  return is_own_folder(name) || is_own_file(name) || is_transient_name(name) || name == note_name;
+  return is_own_folder(name) || is_own_file(name) || is_transient_name(name) || name == note_name ||
+         name == other_disks_name;
 }
 
 bool is_corrupt(const Path& path) try {
@@ -43,10 +47,12 @@ bool bars_the_run(const Path& path) try {
 }
 
 /// Each machine of the list has a file in its folder. The folder that a command works in cannot be replaced.
-bool can_be_replaced(const Path& folder, const HostOptions& host_options) {
-  const auto is_machines = [](const std::string& name) { return is_numbered(name, "machine-", ".json"); };
+bool can_be_replaced(const Path& folder, Role role) {
+  const auto is_sign = [role](const std::string& name) {
+    return role == Role::launcher ? is_numbered(name, "machine-", ".json") : name == other_disks_name;
+  };
   const Path place = resolved(folder);
-  return std::ranges::count_if(names_in(folder), is_machines) == 1 && !host_options.hosts.empty() &&
+  return std::ranges::count_if(names_in(folder), is_sign) == 1 &&
          *resolved(".").lexically_relative(place).begin() == ".." &&
          !make_system_disk()->leads_elsewhere(place);
 }
@@ -77,25 +83,45 @@ bool tells_of_corruption(const DiskError& error) {
   });
 }
 
-bool note_broken_folder(const Path& folder, const HostOptions& host_options) try {
-  if (!can_be_replaced(folder, host_options) || eaccess(resolved(folder / "..").c_str(), W_OK) != 0)
-    return false;
+void note_other_disks(const Path& folder, bool has_others, Disk& disk) {
+  const Path note = folder / other_disks_name;
+  if (!has_others) {
+    if (!is_name_taken(note)) return;
+    disk.remove(note);
+    return disk.sync_folder(folder);
+  }
+  try {
+    if (is_name_taken(note)) return;
+    disk.create(note)->sync();
+    disk.sync_folder(folder);
+  } catch (const DiskError&) {  // The folder is then never set aside.
+    return;
+  }
+}
+
+bool note_broken_folder(const Path& folder, Role role) try {
+  if (!can_be_replaced(folder, role) || eaccess(resolved(folder / "..").c_str(), W_OK) != 0) return false;
   open_or_create(folder / note_name);
   return true;
 } catch (const Error&) {
   return false;
 }
 
-bool set_aside_if_broken(const Path& folder, const HostOptions& host_options) {
+bool set_aside_if_broken(const Path& folder, Role role) {
   const auto is_broken = [&] {
     return std::ranges::any_of(names_in(folder), [&](const std::string& name) {
       return name == note_name || (is_of_run(name) && bars_the_run(folder / name));
     });
   };
+  Descriptor turn;
   try {
-    // In this order, since a shared folder has files of each machine, and is never replaced.
-    if (host_options.hosts.empty() || !can_be_replaced(folder, host_options) || !is_broken()) return false;
-  } catch (const DiskError&) {  // The command's own reads will tell of it.
+    // In this order, since a shared folder is never replaced.
+    if (!can_be_replaced(folder, role) || !is_broken()) return false;
+    // A node's ranks take turns. The file `lock` cannot serve, since it may be what is broken.
+    turn = Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (flock(turn.get(), LOCK_EX) != 0 && role == Role::rank) return false;
+    if (!can_be_replaced(folder, role)) return true;  // Another has done it.
+  } catch (const DiskError&) {                        // The command's own reads will tell of it.
     return false;
   }
   bool is_done = false;

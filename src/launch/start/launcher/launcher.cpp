@@ -64,9 +64,9 @@ Digest digest_of(const Generation& generation) {
 
 /// The other machines then wait for this one, as if it had died, and it fetches what it lacks when it comes
 /// back.
-void rejoin_if_damaged(Job& job, const HostOptions& host_options) {
-  job.on_failed_creation = [folder = job.folder, host_options](const DiskError& error) {
-    if (tells_of_corruption(error) && note_broken_folder(folder, host_options)) _exit(exit_to_rejoin);
+void rejoin_if_damaged(Job& job) {
+  job.on_failed_creation = [folder = job.folder](const DiskError& error) {
+    if (tells_of_corruption(error) && note_broken_folder(folder, Role::launcher)) _exit(exit_to_rejoin);
   };
   job.model.on_unreadable_edges = [check = job.model.on_unreadable_edges] {
     try {
@@ -215,8 +215,7 @@ class Launcher {
     const Machine machine = position_in(generation.machines, machine_);
     Job job = job_in(generation, group_of(members, machine));
     // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
-    if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0))
-      rejoin_if_damaged(job, request_.host_options);
+    if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0)) rejoin_if_damaged(job);
     const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
     job.has_come_in = contains(newcomers, machine_);
     job.memory = memory_;
@@ -328,11 +327,7 @@ int run_as_launcher(Request request) {
   constexpr int most_rejoins = 3;  // for a disk that keeps spoiling files
   MachineMemory::Claims claims{};
   for (int rejoins = 0;; ++rejoins) {
-    const bool goes_on = request.resume_if_started || !(request.model_file || request.origin);
-    if (goes_on && set_aside_if_broken(request.folder, request.host_options)) {
-      request.model_file.reset();  // Only the others' run may fill the folder.
-      request.origin.reset();
-    }
+    if (!request.host_options.hosts.empty()) give_up_broken_folder(request, Role::launcher);
     {
       Launcher launcher(request, rejoins < most_rejoins, claims);
       if (const int exit_status = launcher.run(); exit_status != exit_to_rejoin) return exit_status;

@@ -9,6 +9,7 @@
 #include "launch/folder/checks/identity.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
+#include "launch/folder/guards/broken_folder.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/folder/guards/links.hpp"
 #include "launch/folder/guards/shared_folder.hpp"
@@ -42,6 +43,13 @@ void remove_manifests(const Path& folder, Disk& disk) {
 }
 
 }  // namespace
+
+void give_up_broken_folder(Request& request, Role role) {
+  const bool goes_on = request.resume_if_started || !(request.model_file || request.origin);
+  if (!goes_on || !set_aside_if_broken(request.folder, role)) return;
+  request.model_file.reset();  // Only the others' run may fill the folder.
+  request.origin.reset();
+}
 
 Session::Session(Request request, Group group, bool reference)
     : request_(std::move(request)), group_(std::move(group)), reference_(reference) {

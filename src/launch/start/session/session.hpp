@@ -138,4 +138,7 @@ class Session {
   std::optional<Deputy> deputy_;  ///< Likewise.
 };
 
+/// Before the session of a command of several members. See set_aside_if_broken().
+void give_up_broken_folder(Request& request, Role role);
+
 }  // namespace spikemux::launch
