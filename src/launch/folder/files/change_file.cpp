@@ -76,6 +76,13 @@ std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file) 
   return draft.install();
 }
 
+void shorten_logs(Disk& disk, const Path& copy, const sim::LogPlace& end) {
+  for (const Path& file : {copy / sim::change_log_name, sim::spare_log_in(copy)}) {
+    if (is_known_to_hold(file, {}, end) && sim::end_of_log(file, end).entries > end.entries)
+      copy_log(disk, sim::KnownLog({file}, end), file);
+  }
+}
+
 void remove_log_drafts(Disk& disk, const Path& copy) {
   for (const std::string& name : disk.list(copy)) {
     if (is_draft_of_log(name)) disk.remove(copy / name);

@@ -46,6 +46,9 @@ class LogDraft {
 /// All of `log` through a LogDraft.
 std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file);
 
+/// Cuts the log and its spare in a run's copy of its model back to `end`, if they go on from there.
+void shorten_logs(Disk& disk, const Path& copy, const sim::LogPlace& end);
+
 /// Those that a killed process has left in a run's copy of its model.
 void remove_log_drafts(Disk& disk, const Path& copy);
 

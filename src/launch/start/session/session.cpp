@@ -7,6 +7,7 @@
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
 #include "launch/folder/checks/identity.hpp"
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/broken_folder.hpp"
@@ -239,6 +240,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
       earlier_.put_back(*disk_);
       if (lock_->alone()) conversion::take_back(folder);
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
+      if (found_probes_ && lock_->alone()) take_back_log();
     } else if (std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       if (!lock_->alone()) return;
       status_->supersede_others();
@@ -250,6 +252,15 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
   });
 } catch (const std::exception& error) {  // which must not hide the refusal
   say(error.what());
+}
+
+/// The ranks copy the longest log before the witness can tell them that it is another history's. Until an
+/// epoch has begun, nothing here rests on what they have added, and its source still has it.
+void Session::take_back_log() {
+  if (request_.is_served() || has_recovered_ || course_.place.entries == 0 || !course_.failure.empty())
+    return;
+  if (stored_steps(*disk_, job_.folder).epoch == found_steps_.epoch)
+    shorten_logs(*disk_, model_folder(job_.folder), course_.place);
 }
 
 Settings Session::own_settings() const {
