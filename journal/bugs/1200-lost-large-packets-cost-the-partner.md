@@ -8,4 +8,6 @@
 
 **Fix.** Only weighed. If followers padded their test calls, they would count more cuts at the bad machine, unless that is the leader. Padding the leader's calls too would make the bad machine silent, which ends the test and so the padding. And any small message counts as an answer. So a right fix needs a large probe with an answer of its own, which must not make a slow link pass for a cut one.
 
+That probe would also need connections of its own. A lost large packet blocks the launchers' TCP link, which carries the agreement on the eviction too.
+
 **Test.** The expected failure is `Agreement.AMachineThatLosesLargePacketsGoesAndItsPartnerStays`.

@@ -12,4 +12,6 @@
 **Why it is open.** A watcher could act on the SIGTERM that ends its step. But the job is `COMPLETING` by then, as a cancelled one is, and `squeue` lists only the nodes that are still completing.
 At the time limit, the watcher knows neither whether the script lives nor whether the job has saved. A guess would requeue jobs that must stay ended, as in [bug 175](175-job-script-requeues-too-much.md), so this was not built.
 
+A second job with `--dependency=afternotok` was weighed too. It would also start after a real failure, and would have to tell these apart from accounting that not every centre keeps. It would take a place in the user's queue as well.
+
 **Test.** `a_job_whose_first_node_is_set_down_while_it_works_is_requeued` in `tests/promises/slurm_jobs.py` is an expected failure. It needs a real Slurm.

@@ -7,4 +7,6 @@ Elsewhere the removed files keep their room until it ends. A budget does not cou
 
 **No fix yet.** A refusal would bar the weights of the largest live runs, also where the disk has room to spare.
 
+A copy in memory was weighed, and would pass the test. But the reader may share a job's memory limit with the run, which it could then get killed. Some place must hold the checkpoint while the reader is slow, and only the user can name one.
+
 **Test.** The second case of `test_weights_are_read_on_nfs_although_the_run_removes_their_checkpoint` in `tests/cli/results/test_slow_readers.py` is expected to fail.

@@ -33,6 +33,8 @@ command replaces it, which voids the lock that a lost node keeps for minutes. A 
 
 The tests are those of `tests/cli/jobs/test_job_starts.py` whose names begin with `status`.
 
+A sign that each waiting rank renews in the run's folder would tell a paused rank from a waiting one. It was weighed for 0.10.0, and not built: with local disks, or a file server that is slow for one node, it would name healthy ranks, and no rank knows before MPI's start whether the folder is shared.
+
 This program shows the cause. Under `mpirun -n 2 ./a.out : -n 1 ./a.out pause`, neither Open MPI nor MPICH ended the job or named the paused rank in 15 s.
 
 ```c

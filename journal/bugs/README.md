@@ -17,9 +17,9 @@ Older files say *host* both for a machine and for an application of the library.
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
 | [Not yet sorted](#not-yet-sorted) | 0 | 4 |
-| [PyNEST scripts](#pynest-scripts) | 1 | 240 |
+| [PyNEST scripts](#pynest-scripts) | 0 | 241 |
 | [Reading results](#reading-results) | 1 | 48 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 3 | 120 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 123 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 109 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -484,7 +484,6 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## PyNEST scripts
 
-- [1291](1291-a-pickled-function-meets-a-namesake.md) **Open:** a pickled function fails in a worker beside a namesake of Python's modules
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -688,6 +687,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1280](1280-importing-nest-resets-a-workers-kernel.md) importing `nest` reset a worker's kernel
 - [1284](1284-a-notebook-cannot-load-a-scripts-pickle.md) a notebook could not load a script's pickle
 - [1290](1290-an-early-kernel-lacks-the-options.md) a kernel that a worker used early lacked the command's options
+- [1291](1291-a-pickled-function-meets-a-namesake.md) a pickled function fails in a worker beside a namesake of Python's modules
 - [1300](1300-kept-run-has-other-ids.md) a kept run had other ids than its script
 - [1304](1304-another-seed-same-noise.md) another seed gave the same noise
 - [1307](1307-min-delay-before-the-resolution.md) `min_delay` before a finer `resolution` differed from NEST's
@@ -780,9 +780,6 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Replaced machines and backups
 
-- [1177](1177-a-new-disk-waits-for-machines-that-refused.md) **Open:** a new disk waits for machines that have refused the command
-- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
-- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -864,6 +861,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1142](1142-another-order-branches-at-a-backups-step.md) with the machines in another order, a shared branch begins at a backup's step
 - [1175](1175-a-gathered-folders-steps-are-lost-without-a-word.md) a gathered folder's steps were recomputed without a word
 - [1176](1176-a-new-disk-keeps-a-gathered-folders-options.md) a new disk kept the options of a folder that was gathered on it
+- [1177](1177-a-new-disk-waits-for-machines-that-refused.md) a new disk waits for machines that have refused the command
 - [1220](1220-a-refusal-calls-copies-missing.md) a refusal called copied folders missing
 - [1221](1221-an-intake-makes-its-folder-a-copy.md) a folder that took a leaver in counted as a copy
 - [1250](1250-a-late-new-disk-keeps-a-trials-options.md) a new disk that joined a waiting run kept the options of a gathered trial
@@ -882,6 +880,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
 - [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
+- [1384](1384-a-refused-start-lengthens-a-log.md) a refused start lengthens a log of changes
 - [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
 - [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
 - [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
@@ -889,6 +888,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
 - [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
 - [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
+- [1409](1409-a-copy-displaces-a-waiting-run.md) a copy takes over a run whose first machine is paused
 - [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
 - [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
 - [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
