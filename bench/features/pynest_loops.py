@@ -97,6 +97,7 @@ class Network:
         for each in self.trains:
             each.spike_times = []
         self.trains[int(self.rng.integers(20))].spike_times = [nest.biological_time + 1]
+        self.static_inputs = nest.GetConnections(target=self.readers)
         self.synapses()
         self.recorder.n_events = 0
 
