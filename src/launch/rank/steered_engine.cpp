@@ -1,6 +1,7 @@
 #include "launch/rank/steered_engine.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <numeric>
 
@@ -80,6 +81,11 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, RankWor
       outbound_(communicator, workers.size()),
       log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()) {
   model() = changeable(first_, job.manifest.slice_steps);
+#ifdef M_MXFAST
+  // An edit frees thousands of small blocks. In the fast bins, the next large one would have to revisit them
+  // all.
+  mallopt(M_MXFAST, 0);  // NOLINT(concurrency-mt-unsafe)
+#endif
 }
 
 void SteeredEngine::adjust(RunOptions& options) const {
