@@ -1,7 +1,7 @@
 # A script's small calls
 
 **Problem.** NEST's `pong` example took seven times as long as in NEST, new rates for 784 generators somewhat longer, and a kept run with 40 `set`s in a turn six times as long. The aim was half of NEST's time for each.
-That is met for loops over neurons and recorders. It is missed for `pong`, for hundreds of new rates, and for single static weights.
+That is met for loops over neurons and recorders. It is missed for `pong`, for hundreds of new rates, and for single static weights. [single-weights](single-weights.md) goes on from here.
 
 ## Method
 

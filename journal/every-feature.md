@@ -370,3 +370,74 @@ NEST fails the check of the files, since its `filenames` names only one thread's
 | space, GetTargetNodes | call | 1e+02 | 11.5 ms | 2.62 ms | 2.3 ms | 2.05 ms |
 | space, GetPosition and Distance | neuron | 2.5e+05 | 1280 ns | 911 ns | 206 ns | 1480 ns |
 | spikes in files | spike | 2.5e+06 | 558 ns | 379 ns | - | - |
+
+## In 0.10.0
+
+This is `features.py --threads 2 --size 0.5 Learning` beside NEST 3.11, on two cores of a Zen 5 whose load was 75 to 160. Each figure is one pass, and can move by a factor of two. Every answer was right.
+
+### What each mend gained
+
+| Case | Cause | Change | Before | After |
+| --- | --- | --- | ---: | ---: |
+| A `set` through `GetConnections` for each of 1,000 pairs | [Bug 2260](bugs/2260-a-loop-over-pairs-is-quadratic.md) | | 18.1 ms | 0.63 ms, with a read |
+| A `set` of one learned weight | Two requests for each | Without `--out`, sets wait for the next call that could tell, and reads go ahead of the loop. Only a weight above all that the program has taken goes at once, since it may widen the sums. | 3,270 µs | 45 µs |
+| A script's `weight_recorder`, an event | NumPy sorted and picked whole records | It merges the ranks' runs, by columns | 1,750 ns | 714 ns |
+| `weights --means` of 20M replayed weights, CPU | A source's spikes were worked out for each of its synapses | 64 targets take a window of sources in turn | 5.5 s | 3.5 s |
+
+### The command line
+
+| Feature | Unit | Units, large | Small | Large | Growth |
+| --- | --- | ---: | ---: | ---: | ---: |
+| Power-law STDP | delivery | 7.8e7 | 12.4 ns | 13.1 ns | 1.05 |
+| Vogels | delivery | 7.9e7 | 12.7 ns | 16.6 ns | 1.30 |
+| Triplet | delivery | 7.8e7 | 13.7 ns | 9.47 ns | 0.69 |
+| Dopamine | delivery | 7.3e7 | 25.2 ns | 23.5 ns | 0.93 |
+| Triplet, normalized every 20 ms | delivery | 7.8e7 | 24.2 ns | 31.2 ns | 1.29 |
+| A schedule of 29 phases | delivery | 7.8e7 | 7.75 ns | 9.07 ns | 1.17 |
+| A rule in NESTML | delivery | 7.8e7 | 9.3 ns | 12 ns | 1.29 |
+| `aeif_psc_exp` in NESTML | neuron step | 6e7 | 663 ns | 452 ns | 0.68 |
+| `mat2_psc_exp` in NESTML | neuron step | 6e7 | 83.7 ns | 10.3 ns | 0.12 |
+| `weight_recorder` | event | 4.2e6 | 812 ns | 279 ns | 0.34 |
+| `traces` of that | event | 4.2e6 | 181 ns | 126 ns | 0.70 |
+| `weights` onto 10 neurons | synapse of the model | 2e7 | 15.2 ns | 2.75 ns | 0.18 |
+| `weights` from 10 neurons | synapse of the model | 2e7 | 52.1 ns | 23 ns | 0.44 |
+| `weights --histogram` | synapse | 2e7 | 126 ns | 261 ns | 2.07 |
+| `weights --means` | synapse | 2e7 | 62.4 ns | 108 ns | 1.73 |
+| `stats --neurons` | spike of the record | 5e7 | 18.8 ns | 2.52 ns | 0.13 |
+| `plot --neurons` | spike of the record | 5e7 | 10.8 ns | 2.33 ns | 0.21 |
+| A run with `--keep-every`, 5 times | delivery | 1.6e8 | 30.4 ns | 12.2 ns | 0.40 |
+| `gather` | synapse | 2e7 | 38.2 ns | 5.47 ns | 0.14 |
+
+Building took 37 to 55 ns a synapse at the large size, and 93 with dopamine.
+
+### Python
+
+| Feature | Unit | Units, large | Small | Large | NEST, small | Large |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `weights` onto 10 neurons | synapse of the model | 5e6 | 174 ns | 22.2 ns | | |
+| `weight_histogram`, before the mend | synapse | 5e6 | 244 ns | 117 ns | | |
+| A kept closed loop | call | 500 | 70.4 ms | 57.7 ms | | |
+| Going on with that | earlier call | 500 | 41 ms | 7.03 ms | | |
+| Vogels, built and run for 200 ms | synapse | 2e6 | 962 ns | 174 ns | 3,670 ns | 1,390 ns |
+| Triplet, likewise | synapse | 2e6 | 975 ns | 205 ns | 892 ns | 1,610 ns |
+| Dopamine, likewise | synapse | 2e6 | 1,380 ns | 174 ns | 12,200 ns | 14,600 ns |
+| Normalization, likewise | synapse | 2e6 | 1,230 ns | 252 ns | | |
+| `weight_recorder` | event | 1.1e7 | 982 ns | 714 ns | 1,850 ns | 939 ns |
+| A new `lambda` for all | synapse and call | 2e7 | 22.3 ns | 3.67 ns | 576 ns | 729 ns |
+| A new `lambda` for each | synapse and call | 5e5 | 1,680 ns | 771 ns | 1,650 ns | 1,370 ns |
+| Single static weights | set | 2e4 | 46.7 µs | 22.8 µs | 15.1 µs | 19.2 µs |
+| The same through `GetConnections` | read and set | 1e3 | 1,280 µs | 630 µs | 117 µs | 31.6 µs |
+| Single learned weights | set | 2e3 | 62.1 µs | 45.1 µs | 21.5 µs | 15.9 µs |
+| `Connect` after `Simulate` | synapse and call | 2e7 | 51 ns | 37.6 ns | 36.6 ns | 113 ns |
+| `Disconnect` after `Simulate` | synapse and call | 2e7 | 77.1 ns | 95.3 ns | 945 ns | 281 ns |
+| `Create` after `Simulate` | synapse and call | 2e7 | 86.4 ns | 29.2 ns | 826 ns | 33.6 ns |
+| Many `Connect`s, with 200,000 synapses | call | 150 | 11.7 ms | 18.9 ms | 6.33 ms | 4.74 ms |
+| Many `Disconnect`s, likewise | call | 150 | 12.1 ms | 16.8 ms | 54 ms | 97.2 ms |
+
+NEST's times through `GetConnections` are the better of two passes, in each of which one size took milliseconds.
+
+### What is left
+
+- Loops over single weights are still slower than in NEST: all of it is Python's layers, most of all a `GetConnections` with its order. With `--out`, each learned weight is still two requests.
+- Each `Connect` or `Disconnect` between two `Simulate`s builds all synapses again, with one more projection or cut each time.
+- A reader's replay shares a source only among 64 targets, so its time for a synapse rises towards that before the mend as the network grows. A histogram without bounds reads all weights twice.

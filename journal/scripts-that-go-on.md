@@ -43,7 +43,7 @@ A run that `spikemux resume` has taken on is refused. Its two checkpoints may bo
 
 ## Costs
 
-`answers.log` has 8 bytes for each recorded spike, 24 for each sample, all that the script has read, and 16 for each neuron that has fired in a call. The last are for `t_spike` and `Ca`, and dominate a closed loop on a large network:
+The events have since been [packed](single-weights.md). At first, `answers.log` had 8 bytes for each recorded spike, 24 for each sample, all that the script has read, and 16 for each neuron that has fired in a call. The last are for `t_spike` and `Ca`, and dominate a closed loop on a large network:
 100,000 neurons at 5 Hz in calls of 10 ms would store 8 MB for each second of model time. `--disk-budget` counts the file, but does not limit it.
 
 One closed loop was timed, once, on a loaded machine: 10,000 learning neurons at 32 Hz, of which 500 were recorded, in 2,000 calls of 10 ms. It took 46 s, and started again it was at the same place after 3.5 s.

@@ -82,6 +82,7 @@ def set_all_lambdas(work: int) -> None:
 
 def set_each_lambda(work: int) -> None:
     recurrent(work // CALLS, "stdp_synapse")
+    nest.Simulate(3)
     found = nest.GetConnections()
     values = (np.array(found.target) + found.source) / 1e5
     between_calls(work, lambda call: found.set({"lambda": (values * call).tolist()}))

@@ -1,5 +1,6 @@
 """Single weights are read and set by short ways, which must leave all as the general one does."""
 
+import itertools
 import random
 
 import numpy as np
@@ -7,7 +8,7 @@ import pytest
 import spikemux
 import spikemux.nest as nest
 from live_scripts import no_program_is_left, start  # noqa: F401
-from spikemux.nest import live, static_weights
+from spikemux.nest import live, overrides, static_weights
 from spikemux.nest.server import Server
 from spikemux.nest.single_weights import SingleWeight
 from spikemux.nest.synapse_collection import Found
@@ -170,3 +171,16 @@ def test_a_loop_over_learned_weights_makes_few_requests(monkeypatch):
     for each in (found := nest.GetConnections()):
         each.weight /= 2
     assert set(found.weight) == {0.5} and len(requests) < 50
+
+
+def test_a_loop_over_pairs_leaves_earlier_pairs_alone(monkeypatch):
+    start(None)
+    nest.Connect(neurons := nest.Create("iaf_psc_exp", 12), neurons)
+    nest.Simulate(5)
+    searches, real = [], overrides._are_in
+    monkeypatch.setattr(overrides, "_are_in", lambda *ids: searches.append(1) or real(*ids))
+    for source, target in [*itertools.product(range(12), repeat=2)] * 2:
+        nest.GetConnections(neurons[source], neurons[target]).weight += source + 2.0 * target
+    assert len(searches) <= 4 * 2 * 144
+    found = nest.GetConnections()
+    assert np.array_equal(found.weight, 2 * np.array(found.source) + 4 * np.array(found.target) - 5)
