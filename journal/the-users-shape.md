@@ -15,6 +15,17 @@ All times are core-ns an event of `spikemux rehearse MODEL --processes 256 --thr
 
 No change between the two was aimed at these ranks, so take the differences as that drift. The static areas were faster in all three turns; whether that comes from [their made-up own spikes](rehearsal.md#unequal-areas) was not examined.
 
+Later, `e3aa33a9` took three quiet turns with 0.8.2, on 24 workers of an EPYC with the seed 9127. These are real-time factors. A first turn is left out, in which the host took 7 to 9% of the time; its worst figures were 1.27 for 0.8.2's learning areas and 3.12 for the new static ones.
+
+| | 0.8.2 | `e3aa33a9` | Gain in the median | Wanted |
+| --- | --- | --- | ---: | ---: |
+| 32 areas, learning | 0.783, 0.763, 0.712 | 0.735, 0.796, 0.771 | 0.99 | 1.5 |
+| `hpc_4m` | 0.992, 0.959, 0.966 | 0.892, 0.877, 0.883 | 1.09 | 1.5 |
+| 32 areas | 0.456, 0.439, 0.416 | 0.388, 0.417, 0.391 | 1.12 | 1.2 |
+| `cortex_4m` | 0.442, 0.454, 0.464 | 0.423, 0.411, 0.422 | 1.07 | 1.2 |
+
+No kernel had changed, so these gains may be the rehearsal's, and not a real run's.
+
 ## Where the time goes
 
 Shares of the samples on the EPYC, in %, from one profile each. They list the 28 largest functions, without the making of spikes.

@@ -150,3 +150,36 @@ The present code was slower in six of the nine turns, by 2.4% in the median of t
 - **Their addresses had moved,** so we tried aligning them. That was a tie, and is in [bench/lost_designs](../bench/lost_designs/README.md).
 
 Both releases spend about 13 ms on the log of spikes, in one worker for which the others then wait. That is the next 0.6% to get.
+
+## The suite beside 0.8.2
+
+`e3aa33a9` and 0.8.2 took three turns on a quiet EPYC with 32 cores, by `bench/suite/suite.py --seed 4127 --core-s 40`. All records were equal, and no model's peak memory grew by more than 1.4%. These are the real-time factors.
+
+| Model | 0.8.2 | `e3aa33a9` |
+| --- | --- | --- |
+| `narrow` | 0.555, 0.554, 0.545 | 0.542, 0.539, 0.533 |
+| `one_weight` | 0.661, 0.670, 0.647 | 0.650, 0.634, 0.633 |
+| `wide_static` | 0.530, 0.512, 0.513 | 0.541, 0.508, 0.492 |
+| `narrow_learning` | 1.46, 1.43, 1.41 | 1.46, 1.45, 1.41 |
+| `wide_learning` | 0.427, 0.410, 0.408 | 0.422, 0.412, 0.411 |
+| `sparse_learning` | 2.87, 2.85, 2.87 | **3.10, 2.99, 2.91** |
+| `depressing` | 0.693, 0.693, 0.742 | 0.682, 0.698, 0.689 |
+| `areas` | 1.06, 1.09, 1.06 | 1.04, 0.988, 1.02 |
+| `learning_areas` | 3.09, 2.78, 2.91 | 2.89, 2.88, 2.63 |
+| `many_areas` | 0.717, 0.642, 0.614 | 0.666, 0.622, 0.593 |
+| `large_quiet` | 2.03, 1.80, 1.78 | 1.86, 1.83, 1.71 |
+| `bursting_hubs` | 0.833, 0.782, 0.812 | 0.777, 0.792, 0.789 |
+| `conductances` | 0.511, 0.476, 0.481 | 0.490, 0.487, 0.497 |
+
+`sparse_learning` lost 4%, and 5% in six further turns, where 3% are allowed. One part in five of that lay outside the engine. The rest was spread over all functions that wait for memory, whose source had not changed, and its cause was not found.
+
+That model has the most spikes for its deliveries, so the log of spikes takes 4% of its time, in one worker. Filing a spike took two cache misses, since a train had only one spike waiting when its group's turn came.
+These are the nanoseconds a spike of adding and filing, from one profile each of 10M spikes of 400,000 neurons:
+
+| Trains in a group; spikes waiting for each | Adding | Filing |
+| --- | ---: | ---: |
+| 4,096; a half | 14 | 35 |
+| 512; four | 38 | 15 |
+| **1,024; four, and the groups' ends are prefetched** | 19 | 17 |
+
+Larger groups would add faster, but each filing would delay an interval by half a millisecond, and among 256 ranks some rank always files.

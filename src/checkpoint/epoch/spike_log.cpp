@@ -27,8 +27,10 @@ namespace {
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
 /// application's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
-/// So many fit a second-level cache.
-constexpr std::size_t trains_per_group = 4096;
+/// Few, since filing a group delays one interval.
+constexpr std::size_t trains_per_group = 1024;
+/// A group has twice as many for each train when its turn comes, and they share the train's cache misses.
+constexpr std::size_t unfiled_per_train = 4;
 
 }  // namespace
 
@@ -58,6 +60,9 @@ void SpikeLog::refuse(SourceId source) const {
 }
 
 void SpikeLog::add(std::span<const Spike> spikes) {
+  if (spikes.size() >= unfiled_.size()) {
+    for (std::vector<Unfiled>& group : unfiled_) prefetch_to_write(std::to_address(group.end()));
+  }
   for (const Spike spike : spikes) {
     if (spike.source >= placement_.sources() || placement_.rank_of(spike.source) != rank_)
       refuse(spike.source);
@@ -65,7 +70,7 @@ void SpikeLog::add(std::span<const Spike> spikes) {
     unfiled_[index / trains_per_group].push_back({index, spike.step});
   }
   unfiled_count_ += spikes.size();
-  while (unfiled_count_ > trains_.size() / 2) file_next_group();
+  while (unfiled_count_ > unfiled_per_train * trains_.size()) file_next_group();
 }
 
 void SpikeLog::file_next_group() const {
@@ -86,7 +91,7 @@ void SpikeLog::file_next_group() const {
   }
   unfiled_count_ -= group.size();
   group.clear();
-  if (group.capacity() > 2 * trains_per_group) group.shrink_to_fit();
+  if (group.capacity() > 4 * unfiled_per_train * trains_per_group) group.shrink_to_fit();
 }
 
 void SpikeLog::save(Replayer& host, Slices slices, ItemWriter& stored) const {
