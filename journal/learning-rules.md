@@ -74,7 +74,17 @@ anything, and only roughly. The replay is CPU time, from one run of `bench_rank_
 | `stdp_dopamine_synapse`, b = 0 | 21.0 (17.8–31.5) | 19.8 (16.7–40.5) | 34 | 6,200 |
 | A round of normalization, in ms of model time | 58 (46–78) | 74 (49–81) | | 20,000 from the script |
 
-So the two rules take about 1.2 times STDP's time, and dopamine up to 1.8 times. `replay_time()` now says 1.25 deliveries for these models. Repeat the table on an idle machine before quoting it.
+So the two rules take about 1.2 times STDP's time, and dopamine up to 1.8 times. `replay_time()` now says 1.25 deliveries for these models.
+
+`e3aa33a9` repeated it three times on a quiet EPYC with AVX2, with 32 workers for the machine and 24 for the rank:
+
+| Rule | One machine | Ratio | A rank of 256 × 48 | Ratio | Wanted |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `stdp_pl_synapse_hom` | 10.9 (10.7–11.0) | 1 | 16.5 (15.1–18.1) | 1 | |
+| `vogels_sprekeler_synapse` | 13.4 (13.2–13.4) | 1.23 | 19.0 (15.9–19.3) | 1.15 | 1.5 |
+| `stdp_triplet_synapse` | 13.9 (13.3–14.0) | 1.28 | 20.0 (18.4–21.7) | 1.21 | 1.5 |
+| `stdp_dopamine_synapse` | 21.4 (21.3–22.3) | 1.96, and 2.08 in the worst turn | 23.9 (21.7–24.4) | 1.45 | 2 |
+| A round of normalization, in ms of model time | 96 (93–98) | | 124 (115–128) | | 200 |
 
 Left: exponents other than 0 and 1 call the scalar `pow`, and records with an own value have no row vectors.
 
