@@ -1,5 +1,6 @@
 #include "checkpoint/files/names.hpp"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -17,7 +18,8 @@ template <std::size_t count>
 std::array<std::uint64_t, count> numbers_in(std::string_view name) {
   std::array<std::uint64_t, count> numbers{};
   for (std::uint64_t& number : numbers) {
-    name.remove_prefix(std::min(name.find_first_of("0123456789"), name.size()));
+    name.remove_prefix(std::ranges::find_if(name, [](char each) { return each >= '0' && each <= '9'; }) -
+                       name.begin());
     name.remove_prefix(std::from_chars(name.data(), name.data() + name.size(), number).ptr - name.data());
   }
   return numbers;
@@ -77,7 +79,8 @@ std::optional<Epoch> writer_of_unfinished(std::string_view name, const Checkpoin
 std::string writer_tag(Epoch epoch) { return fmt::format(".epoch{}", epoch); }
 
 std::string SegmentId::name(Series series) const {
-  return fmt::format("steps{:010}-{:010}-epoch{}{}", range.after + 1, range.last, epoch, suffix_of(series));
+  return fmt::format(FMT_COMPILE("steps{:010}-{:010}-epoch{}{}"), range.after + 1, range.last, epoch,
+                     suffix_of(series));
 }
 
 std::optional<SegmentId> SegmentId::parse(std::string_view name, Series series) {
@@ -118,6 +121,7 @@ std::optional<LossNote> LossNote::parse(std::string_view name) {
 std::string FolderProbe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
 
 std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {
+  if (!name.ends_with(".probe")) return {};  // spares the work for each of a record's names
   const auto numbers = numbers_in<2>(name);
   return if_named(FolderProbe{numbers[1], narrow(numbers[0])}, name);
 }

@@ -1,3 +1,4 @@
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -54,23 +55,33 @@ void require_answer(const Path& path, int error) {
   if (std::ranges::count(answers, error) == 0) fail_on_stored("examine", path, error);
 }
 
-using Entry = std::filesystem::directory_entry;
-
-std::vector<std::string> names_in(const Path& folder, bool (*wanted)(const Entry&)) {
+/// A record may have 100,000 names, and making a path of each takes longer than reading them.
+template <class Wanted>
+std::vector<std::string> names_in(const Path& folder, const Wanted& wanted) {
+  Descriptor opened(despite_signals(
+      [&] { return ::openat(AT_FDCWD, folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }));
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opened ? ::fdopendir(opened.get()) : nullptr, ::closedir);
   std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (wanted(*entry)) names.push_back(entry->path().filename());
+  if (listing) opened.release();
+  while (listing) {
+    errno = 0;
+    const dirent* const entry = ::readdir(listing.get());
+    if (entry == nullptr) break;
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != ".." && wanted(*entry)) names.emplace_back(name);
   }
-  if (error && !is_absent(error.value())) fail_on_stored("list", folder, error.value());
+  if (errno != 0 && !is_absent(errno)) fail_on_stored("list", folder);
   std::sort(names.begin(), names.end());
   return names;
 }
 
+std::vector<std::string> all_names_in(const Path& folder) {
+  return names_in(folder, [](const dirent&) { return true; });
+}
+
 /// A folder that is broken, or not the user's, must not stop a run that does not need it.
 std::vector<std::string> list_unless_unread(const Path& folder) try {
-  return names_in(folder, [](const Entry&) { return true; });
+  return all_names_in(folder);
 } catch (const DiskError&) {
   return {};
 }
@@ -207,17 +218,13 @@ class SystemDisk final : public Disk {
     if (error != 0 && !is_folder(folder)) fail("create", folder, error);
   }
 
-  std::vector<std::string> list(const Path& folder) override {
-    return names_in(folder, [](const Entry&) { return true; });
-  }
+  std::vector<std::string> list(const Path& folder) override { return all_names_in(folder); }
 
   // The listing tells the kind, which spares a network file system one request for each name.
   std::vector<std::string> list_folders(const Path& folder) override {
-    return names_in(folder, [](const Entry& entry) {
-      std::error_code error;
-      const bool is_folder = entry.is_directory(error);
-      require_answer(entry.path(), error.value());
-      return is_folder;
+    return names_in(folder, [&](const dirent& entry) {
+      const bool tells_kind = entry.d_type != DT_UNKNOWN && entry.d_type != DT_LNK;
+      return tells_kind ? entry.d_type == DT_DIR : is_folder(folder / entry.d_name);
     });
   }
 
