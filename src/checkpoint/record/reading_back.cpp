@@ -1,14 +1,13 @@
 #include "checkpoint/record/reading_back.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/epoch/side_by_side.hpp"
 #include "spikemux/core_set.hpp"
-#include "spikemux/workers.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -48,22 +47,8 @@ std::uint64_t read_back(const Context& context, const SegmentFile& file) {
 }
 
 void for_each_file(const Context& context, std::size_t count, const std::function<void(std::size_t)>& work) {
-  std::atomic<std::size_t> claimed = 0;
-  FirstFailure failure;
-  const auto claim_files = [&] {
-    try {
-      for (std::size_t i = claimed++; i < count; i = claimed++) work(i);
-    } catch (...) {
-      failure.note(std::current_exception());
-      claimed = count;
-    }
-  };
   const std::size_t readers = std::min(count / files_for_a_reader, CoreSet::for_new_threads().cores().size());
-  std::vector<std::unique_ptr<Task>> tasks;
-  while (tasks.size() + 1 < readers) tasks.push_back(context.communicator.scheduler().spawn(claim_files));
-  claim_files();
-  tasks.clear();
-  if (const std::exception_ptr error = failure.get()) std::rethrow_exception(error);
+  share_among_threads(context, count, readers, work);
 }
 
 std::map<SegmentFile, std::uint64_t> read_back_together(const Context& context,

@@ -43,11 +43,18 @@ std::optional<ReplayStart> find_links(const Context& context, const SearchPath& 
                                       const std::set<Path>& distrusted, RunObserver& observer, Step& lost) {
   // Reading all links takes as long as a good part of the replay, so at the first try it goes on beside that.
   const bool has_met_damage = holds_anywhere(context.communicator, Channel::main, !distrusted.empty());
+  const auto waits_for_replay = [&](const Link& link) {
+    return link.id.step > context.origin_step() && !has_met_damage;
+  };
+  std::vector<Link> unread;
+  std::ranges::copy_if(chain.links, std::back_inserter(unread), waits_for_replay);
+  std::vector<PartSurvey> headers = survey_headers(context, folders, unread, observer);
+  auto next_headers = headers.begin();
   ReplayStart start;
   for (const Link& link : chain.links) {
     PartSurvey& parts = start.links.emplace_back();
-    if (link.id.step > context.origin_step() && !has_met_damage) {
-      parts = survey_headers(context, folders, link.id, link.kind(), observer);
+    if (waits_for_replay(link)) {
+      parts = std::move(*next_headers++);
     } else if (link.id.step > 0) {
       parts = survey_parts(context, folders, link.id, distrusted, observer, link.kind());
     }

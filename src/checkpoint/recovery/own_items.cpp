@@ -182,6 +182,7 @@ ChainItems::ChainItems(const Context& context, Step step, const Chain& chain,
 
 std::unique_ptr<OwnItems> ChainItems::open(std::size_t nth) {
   if (chain_.links[nth].id.step == 0) return nullptr;
+  if (surveys_[nth].at_hand) return std::make_unique<OwnItems>(context_, links_.of(nth));
   if (surveys_[nth].can_come_home)
     return std::make_unique<OwnItems>(context_, step_, links_.of(nth), "base", nth);
   if (nth >= end_fetched_) {

@@ -1,17 +1,26 @@
 #include "checkpoint/recovery/part_survey.hpp"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/epoch/side_by_side.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/recovery/holdings.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
 
+/// States are surveyed together, since each survey takes several collectives.
+struct State {
+  CheckpointId id;
+  StateKind kind;
+};
+
 struct PartFile {
+  std::size_t state = 0;  ///< Among those of the survey.
   Rank part = 0;
   SearchedFolder folder;
   Path name = {};  ///< Within that folder.
@@ -24,28 +33,44 @@ struct PartFile {
   std::optional<Rank> heir = {};  ///< The process that now has most of them, if one has.
 };
 
-void add_to_list(Bytes& list, Rank part, bool of_origin, const Path& name) {
+void add_to_list(Bytes& list, std::size_t state, Rank part, bool of_origin, const Path& name) {
   ByteWriter output(list);
+  output.varint(state);
   output.put(part);
   output.varint(of_origin ? 1 : 0);
   output.array(name.native());
 }
 
 std::map<Rank, Bytes> list_for_examiners(const Context& context, const SearchPath& folders,
-                                         const CheckpointId& id, StateKind kind) {
+                                         std::span<const State> states) {
+  struct Listing {
+    std::size_t state;
+    const SearchedFolder* folder;
+    Path name;
+    std::vector<PartName> parts = {};
+  };
+  std::vector<Listing> listings;
+  for (std::size_t state = 0; state < states.size(); ++state) {
+    const auto& [id, kind] = states[state];
+    for (const SearchedFolder& folder : folders) {
+      if (folder.of_origin && id.step > context.origin_step()) continue;
+      for (const Path& place : folder.states(context, kind))
+        listings.push_back({state, &folder, place / id.name()});
+    }
+  }
+  for_each_folder(context, listings.size(), [&](std::size_t nth) {
+    Listing& listing = listings[nth];
+    const Path path = listing.folder->path(context) / listing.name;
+    listing.parts = parse_all<PartName>(list_unless_broken(context.disk, path));
+    // Someone may have copied the files here.
+    if (!listing.parts.empty() && !listing.folder->of_origin) context.disk.sync_folder(path);
+  });
   std::map<Rank, Bytes> lists;
-  for (const SearchedFolder& folder : folders) {
-    if (folder.of_origin && id.step > context.origin_step()) continue;
-    const Path& top = folder.path(context);
-    for (const Path& states : folder.states(context, kind)) {
-      const auto names = parse_all<PartName>(list_unless_broken(context.disk, top / states / id.name()));
-      // Someone may have copied the files here.
-      if (!names.empty() && !folder.of_origin) context.disk.sync_folder(top / states / id.name());
-      for (const PartName& name : names) {
-        if (name.part >= id.parts) continue;
-        add_to_list(lists[examiner_of(folder.readers, name.part)], name.part, folder.of_origin,
-                    states / id.name() / name.name());
-      }
+  for (const auto& [state, folder, name, parts] : listings) {
+    for (const PartName& file : parts) {
+      if (file.part >= states[state].id.parts) continue;
+      add_to_list(lists[examiner_of(folder->readers, file.part)], state, file.part, folder->of_origin,
+                  name / file.name());
     }
   }
   return lists;
@@ -59,7 +84,7 @@ std::vector<PartFile> deal_files(const Context& context, std::map<Rank, Bytes> b
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
-      PartFile file{input.get<Rank>(), {input.varint() != 0}};
+      PartFile file{input.varint(), input.get<Rank>(), {input.varint() != 0}};
       file.name = input.text();
       file.path = file.folder.path(context) / file.name;
       files.push_back(std::move(file));
@@ -134,11 +159,8 @@ Holding holding_of(const Context& context, const PartFile& file) {
           .links = static_cast<std::uint32_t>(file.chain.links.size())};
 }
 
-PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
-  std::vector<Holding> holdings(id.parts);
-  for (const PartFile& file : files) holdings[file.part].merge(holding_of(context, file));
-  holdings = merge_over_processes(context, holdings);
-
+/// Collective. The `holdings` are those of all processes, and the `files` this one's.
+PartSurvey sum_up(const Context& context, std::span<Holding> holdings, std::span<const PartFile> files) {
   PartSurvey survey;
   if (context.sources_grow) {
     const std::uint64_t own = files.empty() ? context.placement.sources() : files[0].header.sources;
@@ -146,7 +168,7 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   }
   survey.at_hand = survey.is_safe = survey.is_twice_and_apart = survey.has_all_copies = true;
   survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
-  for (Rank part = 0; part < id.parts; ++part) {
+  for (Rank part = 0; part < holdings.size(); ++part) {
     const Holding& holding = holdings[part];
     if (holding.supplier == Holding::none) survey.missing.push_back(part);
     survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
@@ -182,31 +204,66 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   return survey;
 }
 
-/// Collective. Sets `files` to those of the state that this process has read the header of. One process of
+/// Collective. One survey for each state, whose files must stand together.
+std::vector<PartSurvey> tally(const Context& context, std::span<const State> states,
+                              std::span<const PartFile> files) {
+  std::vector<std::size_t> starts{0};
+  for (const State& state : states) starts.push_back(starts.back() + state.id.parts);
+  std::vector<Holding> holdings(starts.back());
+  for (const PartFile& file : files)
+    holdings[starts[file.state] + file.part].merge(holding_of(context, file));
+  holdings = merge_over_processes(context, holdings);
+
+  std::vector<PartSurvey> surveys;
+  for (std::size_t state = 0; state < states.size(); ++state) {
+    const auto count = static_cast<std::size_t>(std::ranges::count(files, state, &PartFile::state));
+    surveys.push_back(sum_up(context, std::span(holdings).subspan(starts[state], states[state].id.parts),
+                             files.first(count)));
+    files = files.subspan(count);
+  }
+  return surveys;
+}
+
+/// Collective. Sets `files` to those of the states that this process has read the header of. One process of
 /// each site lists the files, and shares them out by their numbers. Ranks move up in an eviction, so a file
 /// then goes on to the process of its site that has its sources.
-PartSurvey read_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
-                        StateKind kind, const std::set<Path>& distrusted, RunObserver& observer,
-                        std::vector<PartFile>& files) {
+std::vector<PartSurvey> read_headers(const Context& context, const SearchPath& folders,
+                                     std::span<const State> states, const std::set<Path>& distrusted,
+                                     RunObserver& observer, std::vector<PartFile>& files) {
   const auto take = [&](std::map<Rank, Bytes> lists) {
     std::vector<PartFile> dealt = deal_files(context, std::move(lists));
     keep_passing(dealt, observer, [&](PartFile& file) {
-      return !distrusted.contains(file.path) && read_header(context, id, file);
+      return !distrusted.contains(file.path) && read_header(context, states[file.state].id, file);
     });
     std::ranges::move(dealt, std::back_inserter(files));
-    return tally(context, id, files);
+    std::ranges::stable_sort(files, {}, &PartFile::state);
+    return tally(context, states, files);
   };
-  PartSurvey survey = take(list_for_examiners(context, folders, id, kind));
-  const bool can_pass_on = context.sites.count() < context.communicator.size();
-  const bool is_of_use = survey.missing.empty() || kind == StateKind::base;
-  if (!is_of_use || !survey.has_foreign_suppliers || !can_pass_on) return survey;
+  std::vector<PartSurvey> surveys = take(list_for_examiners(context, folders, states));
+  if (context.sites.count() == context.communicator.size()) return surveys;
+  std::vector<bool> is_passed_on;
+  for (std::size_t state = 0; state < states.size(); ++state) {
+    const bool is_of_use = surveys[state].missing.empty() || states[state].kind == StateKind::base;
+    is_passed_on.push_back(is_of_use && surveys[state].has_foreign_suppliers);
+  }
+  if (std::count(is_passed_on.begin(), is_passed_on.end(), true) == 0) return surveys;
   std::map<Rank, Bytes> passed_on;
   std::erase_if(files, [&](const PartFile& file) {
-    if (!file.heir || file.folder.of_origin || context.sites.of(*file.heir) != context.site()) return false;
-    add_to_list(passed_on[*file.heir], file.part, false, file.name);
+    if (!is_passed_on[file.state] || !file.heir || file.folder.of_origin ||
+        context.sites.of(*file.heir) != context.site())
+      return false;
+    add_to_list(passed_on[*file.heir], file.state, file.part, false, file.name);
     return true;
   });
   return take(std::move(passed_on));
+}
+
+std::vector<PartSurvey> survey_headers_of(const Context& context, const SearchPath& folders,
+                                          std::span<const State> states, RunObserver& observer) {
+  std::vector<PartFile> files;
+  std::vector<PartSurvey> surveys = read_headers(context, folders, states, {}, observer, files);
+  for (const PartFile& file : files) surveys[file.state].unchecked.push_back(file.path);
+  return surveys;
 }
 
 }  // namespace
@@ -251,21 +308,27 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
                         const std::set<Path>& distrusted, RunObserver& observer, StateKind kind) {
   std::vector<PartFile> files;
   // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
-  PartSurvey survey = read_headers(context, folders, id, kind, distrusted, observer, files);
+  const std::array state{State{id, kind}};
+  PartSurvey survey = read_headers(context, folders, state, distrusted, observer, files).front();
   if (!survey.missing.empty()) return survey;
   const std::size_t before = files.size();
   keep_passing(files, observer, [&](const PartFile& file) { return verify(context, file); });
   if (holds_anywhere(context.communicator, Channel::main, files.size() < before))
-    survey = tally(context, id, files);
+    survey = tally(context, state, files).front();
   return survey;
 }
 
 PartSurvey survey_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
                           StateKind kind, RunObserver& observer) {
-  std::vector<PartFile> files;
-  PartSurvey survey = read_headers(context, folders, id, kind, {}, observer, files);
-  for (const PartFile& file : files) survey.unchecked.push_back(file.path);
-  return survey;
+  return survey_headers_of(context, folders, std::array{State{id, kind}}, observer).front();
+}
+
+std::vector<PartSurvey> survey_headers(const Context& context, const SearchPath& folders,
+                                       std::span<const Link> links, RunObserver& observer) {
+  if (links.empty()) return {};
+  std::vector<State> states;
+  for (const Link& link : links) states.push_back({link.id, link.kind()});
+  return survey_headers_of(context, folders, states, observer);
 }
 
 void verify_and_sync(Disk& disk, const Path& part) {

@@ -77,6 +77,9 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
 /// Collective. As survey_parts(), but it reads only the headers.
 PartSurvey survey_headers(const Context& context, const SearchPath& folders, const CheckpointId& id,
                           StateKind kind, RunObserver& observer);
+/// The same for each of the links, with the collectives of one.
+std::vector<PartSurvey> survey_headers(const Context& context, const SearchPath& folders,
+                                       std::span<const Link> links, RunObserver& observer);
 
 /// Throws Damage. Makes the content durable, since someone may have copied it here. A survey syncs the name.
 void verify_and_sync(Disk& disk, const Path& part);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "checkpoint/epoch/side_by_side.hpp"
 #include "checkpoint/files/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -93,9 +94,10 @@ void remove_unfinished_files(const Context& context) {
   if (!context.leads()) return;
   Disk& disk = context.disk;
   for (const StateKind kind : all_state_kinds) {
-    for (const auto& each : earlier_folders(context, kind)) {
-      const CheckpointId& id = each.first;
-      const Path& folder = each.second;
+    const std::vector<std::pair<CheckpointId, Path>> folders = earlier_folders(context, kind);
+    for_each_folder(context, folders.size(), [&](std::size_t nth) {
+      const CheckpointId& id = folders[nth].first;
+      const Path& folder = folders[nth].second;
       std::vector<std::string> names = list_unless_broken(disk, folder);
       std::erase_if(names, [&](const std::string& name) {
         const bool is_left_over = writer_of_unfinished(name, id).value_or(context.epoch) < context.epoch;
@@ -103,12 +105,12 @@ void remove_unfinished_files(const Context& context) {
         return is_left_over;
       });
       if (names.empty()) discard(disk, folder);  // a link would go even if its folder is not empty
-    }
+    });
   }
-  for (const Path name : disk.list(record_in(context.folder))) {
-    if (name.extension() != unfinished_suffix) continue;
+  for (const std::string& name : disk.list(record_in(context.folder))) {
+    if (!name.ends_with(unfinished_suffix)) continue;
     const auto is_earlier = [&](const auto& id) { return id && id->epoch < context.epoch; };
-    const std::string stem = name.stem();
+    const std::string stem = Path(name).stem();
     if (is_earlier(SegmentId::parse(stem)) || is_earlier(SegmentId::parse(stem, Series::copy)) ||
         is_earlier(SummaryId::parse(stem)) || is_earlier(Mark::parse(stem)))
       discard(disk, record_in(context.folder) / name);

@@ -10,7 +10,7 @@
 namespace spikemux::launch {
 namespace {
 
-constexpr std::size_t files_for_a_thread = 16;
+constexpr std::size_t files_for_a_thread = 4;
 constexpr std::size_t most_threads = 64;
 
 std::unique_ptr<Workers> threads_for(std::size_t files) try {

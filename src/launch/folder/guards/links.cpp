@@ -7,37 +7,61 @@
 
 #include <array>
 #include <cstdint>
+#include <mutex>
+#include <set>
+#include <utility>
 
 #include "base/reading.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/many_files.hpp"
 
 namespace spikemux::launch {
 namespace {
 
+/// For a name that is no link.
 void refuse_mount(const Path& path) {
-  if (is_a_link(path) || !make_system_disk()->leads_elsewhere(path)) return;
+  if (!make_system_disk()->leads_elsewhere(path)) return;
   throw InputError(fmt::format(
       "{} is a mount, and a run's folder must be one unit; unmount it, and put a copy of its files "
       "in its place",
       path.string()));
 }
 
-/// Among the run's names in `folder`, at any depth. One that leads nowhere is just a damaged file.
-std::optional<Path> link_in(const Path& folder) try {
-  std::optional<Path> found;
+struct Contents {
+  std::optional<Path> link;  ///< The first. One that leads nowhere is just a damaged file.
+  std::vector<Path> folders;
+};
+
+/// Among the run's names in a folder, which must be no mount.
+Contents look_into(const Path& folder) try {
+  refuse_mount(folder);
+  Contents contents;
   for (const auto& [path, type] : entries_of(folder)) {
+    const bool is_link = type == std::filesystem::file_type::symlink;
+    if (!is_link && type != std::filesystem::file_type::directory) continue;
     if (!is_stored_name(path.filename().native())) continue;
-    if (type == std::filesystem::file_type::symlink) {
-      if (!found && is_there(path)) found = path;
-    } else if (type == std::filesystem::file_type::directory) {
-      refuse_mount(path);
-      if (const std::optional<Path> below = link_in(path); !found) found = below;
-    }
+    if (!is_link) contents.folders.push_back(path);
+    if (is_link && !contents.link && is_there(path)) contents.link = path;
   }
-  return found;
-} catch (const ReadFailure&) {  // The run may do without that folder, and looks for links at each write.
+  return contents;
+} catch (const DiskError&) {  // The run may do without that folder, and looks for links at each write.
   return {};
+}
+
+/// At any depth.
+std::optional<Path> link_in(const Path& top) {
+  std::set<Path> links;
+  std::mutex mutex;
+  for (std::vector<Path> folders{top}; !folders.empty();) {
+    for_many_files(std::exchange(folders, {}), [&](const Path& folder) {
+      const Contents contents = look_into(folder);
+      const std::lock_guard lock(mutex);
+      if (contents.link) links.insert(*contents.link);
+      folders.insert(folders.end(), contents.folders.begin(), contents.folders.end());
+    });
+  }
+  return links.empty() ? std::nullopt : std::optional(*links.begin());
 }
 
 /// It never changes what a link leads to, and removes nothing until the copy is safe.
@@ -70,9 +94,9 @@ void refuse_links(const Path& folder) try {
         break;
       }
     } else if (is_own_folder(name)) {
-      require_target(path);
-      refuse_mount(path);
-      if (const std::optional<Path> link = is_a_link(path) ? path : link_in(path))
+      const bool is_link = is_a_link(path);
+      is_link ? require_target(path) : refuse_mount(path);
+      if (const std::optional<Path> link = is_link ? path : link_in(path))
         add(*link, command_to_replace(path));
     } else if (is_own_file(name) && type == std::filesystem::file_type::symlink && is_there(path)) {
       add(path, command_to_replace(path));
