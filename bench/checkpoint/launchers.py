@@ -64,6 +64,8 @@ class Launchers:
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
 
-    def wait(self, status: int = 0) -> None:
+    def wait(self, status: int = 0, limit_s: float | None = None) -> None:
+        """Raises TimeoutExpired if the first launcher outlasts the limit."""
+        self.processes[0].wait(limit_s)
         if {process.wait() for process in self.processes} != {status}:
             sys.exit(self.log.read_text()[-3000:])

@@ -25,6 +25,9 @@ struct Tally {
   };
   std::atomic<std::uint64_t> delay_us;
   std::atomic<std::uint64_t> calls;
+  /// Before the first mark, the most calls of one thread of a launcher, and of a rank. All others wait for
+  /// those two in turn.
+  std::array<std::atomic<std::uint64_t>, 2> in_a_row;
   std::atomic<std::uint64_t> mark_count;
   std::array<Mark, 1000> marks;
 };
@@ -36,10 +39,22 @@ Tally& tally() {
   return *mapped;
 }
 
+const pid_t launcher = getpid();
+
+void count_in_a_row() {
+  thread_local std::array<std::uint64_t, 2> own{};  // A rank is forked, with its launcher's count.
+  const std::size_t kind = getpid() == launcher ? 0 : 1;
+  std::atomic<std::uint64_t>& most = tally().in_a_row.at(kind);
+  const std::uint64_t calls = ++own.at(kind);
+  for (std::uint64_t seen = most; seen < calls && !most.compare_exchange_weak(seen, calls);) {
+  }
+}
+
 void serve(std::string_view path) {
   static const std::string_view folder = std::getenv("SLOW_FOLDER");
   if (!path.starts_with(folder)) return;
   ++tally().calls;
+  if (tally().mark_count == 0) count_in_a_row();
   if (const auto delay = static_cast<useconds_t>(tally().delay_us); delay > 0) usleep(delay);
 }
 

@@ -87,6 +87,25 @@ def record_bytes(folder: Path) -> int:
     return total
 
 
+def firing_time(spikes: float) -> int:
+    return round(spikes / SPIKES_A_MS / 10) * 10
+
+
+def add_record_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--files", type=int, help="cut the record into about so many, each of one step at least"
+    )
+    parser.add_argument("--cutter", type=Path, default=Path("build/bin/bench_cut_record"))
+
+
+def cut_record(folder: Path, firing_ms: int, arguments: argparse.Namespace) -> int:
+    """Gives the number of files. The last 30 MB stay as they are, as large as a real run's newest files."""
+    if arguments.files:
+        steps, through = max(1, firing_ms // arguments.files), max(0, firing_ms - 1000)
+        subprocess.run([arguments.cutter, folder, str(steps), str(through)], check=True)
+    return len(list(folder.glob("record/*.spikes")))
+
+
 class Cluster:
     def __init__(self, program: Path, place: Path, machines: int) -> None:
         self.program, self.place = program, place
@@ -171,15 +190,18 @@ def time_reader(cluster: Cluster, *words: str) -> dict[str, Any]:
     return {"s": round(time.monotonic() - began, 3)}
 
 
-def play(cluster: Cluster, spikes: float, say: Callable[[str, dict[str, Any]], None]) -> str:
+def play(
+    cluster: Cluster, spikes: float, arguments: argparse.Namespace, say: Callable[[str, dict[str, Any]], None]
+) -> str:
     """Gives the record's digest."""
-    firing_ms = round(spikes / SPIKES_A_MS / 10) * 10
+    firing_ms = firing_time(spikes)
     (cluster.place / "model.toml").write_text(model_text(firing_ms))
     cluster.start_all("run", "model.toml", "--out")
     cluster.wait(0)
     report = cluster.report()
     figures = {key: report[key] for key in ("spikes", "simulate_s", "final_save_s")}
-    say("run", figures | {"record_mb": cluster.megabytes()})
+    files = [cut_record(folder, firing_ms, arguments) for folder in cluster.folders]
+    say("run", figures | {"record_mb": cluster.megabytes(), "files": files})
     middle = firing_ms // 2
     say("read 10 ms", time_reader(cluster, "spikes", "m0", "--from", str(middle), "--to", str(middle + 9)))
     say("read one neuron", time_reader(cluster, "spikes", "m0", "--neurons", "77"))
@@ -215,7 +237,7 @@ def measure_program(program: Path, spikes: float, arguments: argparse.Namespace)
     with tempfile.TemporaryDirectory(dir=arguments.scratch) as place:
         cluster = Cluster(program.resolve(), Path(place), arguments.machines)
         try:
-            return play(cluster, spikes, say)
+            return play(cluster, spikes, arguments, say)
         finally:
             for index in cluster.launchers:
                 cluster.kill(index)
@@ -227,6 +249,7 @@ def main() -> None:
     parser.add_argument("--spikes", nargs="+", type=float, default=[1e7, 1e8, 1e9])
     parser.add_argument("--machines", type=int, default=8, help="at least 4")
     parser.add_argument("--scratch", type=Path, help="a folder with room for four bytes a spike")
+    add_record_options(parser)
     arguments = parser.parse_args()
     for spikes in arguments.spikes:
         if len({measure_program(program, spikes, arguments) for program in arguments.programs}) > 1:
