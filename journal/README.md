@@ -145,6 +145,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [slices-on-a-slow-network](slices-on-a-slow-network.md) | The slices take the longest cycle whose recovery fits 120 s. | |
 | [brief-input](brief-input.md) | A brief checkpoint stores the spikes in flight, and only how the sums differ from what those would bring. | |
 | [two-levels-of-slices](two-levels-of-slices.md) | Fresh slices on the own disk shorten most recoveries, and a slow link is sent beside the checkpoints. | In part: [shortcuts](shortcuts.md) |
+| [fetching-beside-the-replay](fetching-beside-the-replay.md) | After an eviction, a stage waits only for its own link. What saving consists of, and the forecast of a lost disk. | |
 | [shortcuts](shortcuts.md) | Fresh slices take any spare room, and survivors of a loss skip ahead by them. Bases are no longer written. | |
 | [live-moves](live-moves.md) | Learned weights go from memory to memory beside the run, and only the neurons that have arrived are replayed. | |
 | [shared-folder](shared-folder.md) | A rank checks its right once for a save, and the members enter a folder side by side. | |

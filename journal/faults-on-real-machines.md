@@ -55,7 +55,7 @@ What these runs showed beside that:
 
 - **The calibration is often wrong on such machines.** It gave shares from 0.48 to 1.38, and the run kept them for minutes. A move that would mend them gains less than the periods' noise.
 - **Following stolen time did not pay in the second group.** The robbed machine took 116 s to send its weights, in which the factor rose from 27 to 38. By then another machine was the robbed one.
-- `faults.py` adds up all interfaces, so with tunnels it prints three times the bytes that were sent. The figures here are of one interface.
+- `faults.py` adds up all interfaces, so with tunnels it prints three times the bytes that were sent. The figures here are of one interface, which `--interface` now selects.
 
 ## Sixty-four machines
 

@@ -32,7 +32,7 @@ A recovery removes the oldest fresh links as far as its copies need the room. An
 | --- | --- |
 | Two passes: own neurons from fresh links while the adopted ones are fetched | The first pass needs the lost sources' spikes and traces, which lie in the items that are being fetched. It would also gather all spikes twice. |
 | Stages that end at the partial links | The adopted neurons have no items there, so their histories and factors would have to be carried across. |
-| Fetching beside the first stages | Neighbouring links have one holder, and the first stages are short. It would gain 8 s, or 19 if the holders took turns link by link, and only until the holders' links bind. |
+| Fetching beside the first stages | [It has since been built.](fetching-beside-the-replay.md) Neighbouring links have one holder, and the first stages are short. It would gain 8 s, or 19 if the holders took turns link by link, and only until the holders' links bind. |
 | Adopters fetch from the new second copy | The busiest link would carry 0.76 S in place of 0.95 S, but the replay would begin twice as late. |
 | Adoption follows the copies | It needs a file for each holder in each link. The half that has lost the machine must still receive 2 S on three links. |
 

@@ -14,5 +14,8 @@ A link is now also cut to the room that is counted, where rounding to whole slic
 
 **What is open.** Two equal slices still need a factor of 3, and a single one 4. Only a finer cut can end that. It would have to be stored with each link, be read by the replay and by `weights`, and change in the middle of a chain of 0.7.1. That was not built.
 
+We looked again for a way without a finer cut. With 64 MB of weights in one slice, a budget of 250 MB stored no slices, and one of 265 MB did; `plan` asks for 444 MB with that cycle of 120 ms.
+The old link and the new one are each stored twice, so this is the least that is possible while the old one stays until the new one is saved. Whole checkpoints take three times the weights on one disk, but have no second copy there.
+
 **Test.** `test_weights_that_lie_in_few_slices_take_the_stated_room`. Its factor was 3.99. Also `Forms.StoreLargeSlicesInTheRoomOfOneMore`.
 What remains is the expected failure `test_automatic_slices_fit_into_the_stated_room[64]`. Its control has the same weights from 4,096 neurons, on the same disk.

@@ -20,6 +20,9 @@ Each disk size was tried once, in steps of 2 MB, on the test's model with 70 MB 
 
 The test below has 170 MB, and so passed. But `least_room_for_slices` with its first room still said that it lacked 36 MB, after 0.68 of the 2 times.
 So the change would have cost a new stored form of links, and left the bug. The spikes and the targets' history stay in each link, since the replay reads them.
-A further cause is likely, though we did not measure it: `find_room` keeps 9 of 64 slices spare, which makes 2.28 times the weights before any other byte.
+
+A further cause is that `find_room` keeps 9 of 64 slices spare, which makes 2.28 times the weights before any other byte. Six are enough if each link waits for the save that frees an older one.
+That was tried with a cycle of 384 ms, once for each budget in steps of 4 MB. The least that sufficed fell from 178 to 170 MB. But in that room the slices no longer keep up: in `Forms.KeepToTheRoomOfTheDisk` their mean age passed 200 s, and the run did not say that it lacks room.
+A count of checkpoints cannot wait at all, and needs 174 MB. So this was dropped too. `plan` asks for 277 MB with that count.
 
 **Test.** `a_whole_chain_fits_on_a_disk_of_little_more_than_twice_the_weights` in `tests/cli/disks/test_room_for_slices.py` runs on a disk of that size. It passes with the 10 kB, and is an expected failure without them.
