@@ -49,4 +49,4 @@ The second queues can be as large as the first. With 3,000 neurons at 450 Hz, 2,
 ## What is left
 
 - A tile's expected sums could come straight from its own block's rows. Only the pool needs the second queues.
-- `plan` and `rehearse` still count a brief checkpoint with plain sums, so they overestimate the disk's room a little.
+- `plan` and `rehearse` counted a brief checkpoint with plain sums. That is [mended](planning-brief-checkpoints.md).

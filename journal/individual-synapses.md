@@ -69,7 +69,7 @@ Its own settings shortened the protocol to training, a test with one image of ea
 ## What is left
 
 - A row with one own value takes the scalar path whole. Stretches of equal values could take the kernel.
-- No replay knows own values, so a large run with any stores all weights in every checkpoint. `plan` counts neither the arrays nor the own traces.
+- No replay knows own values, so a large run with any stores all weights in every checkpoint. `plan` has since [learned](planning-brief-checkpoints.md) to count the arrays and the own traces.
 - A drawn parameter is listed by the script, so one `Connect` can have 20 million. The program could draw it by law, as it does weights. Long lists belong in a file beside the model, as edges do.
 - After `Simulate`, `u`, `x` and `Kplus` cannot be set, `Wmax` cannot change its sign, and a rule in NESTML takes a parameter only for a whole type.
 - Thawing a neuron, sampling a frozen one, and freezing other devices than three generators are refused.

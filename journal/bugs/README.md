@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 5 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 6 |
 | [PyNEST scripts](#pynest-scripts) | 0 | 241 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 123 |
@@ -478,6 +478,7 @@ Older files say *host* both for a machine and for an application of the library.
 ## Not yet sorted
 
 - [2260](2260-a-loop-over-pairs-is-quadratic.md) a loop that sets the weights of single pairs takes quadratic time
+- [2280](2280-no-room-for-own-traces.md) `plan` had no room for the traces of single synapses
 - [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md) a dopamine weight that was set near a bound read back wrong
 - [2321](2321-a-set-dopamine-weight-was-delivered-beyond-its-bound.md) a set dopamine weight was delivered beyond its bound
 - [2322](2322-held-spikes-met-the-old-dopamine-parameters.md) held spikes met the old parameters of dopamine

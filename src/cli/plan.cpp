@@ -19,6 +19,10 @@
 namespace spikemux::cli {
 namespace {
 
+bool has_brief_ones(const sim::Model& model, const sim::Plan& plan) {
+  return plan.weight_bytes > 0 && sim::can_replay(model);
+}
+
 void print_json(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
                 const launch::DiskUse& use, double disk_bytes, const launch::HourlyStorage& hourly) {
   const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
@@ -49,6 +53,7 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
       {"entries_per_interval", plan.entries},
       {"bytes_per_interval", plan.entry_bytes},
   };
+  if (has_brief_ones(model, plan)) json["brief_checkpoint_bytes"] = whole(plan.brief_bytes());
   for (const sim::RowCount& count : sim::count_edge_rows(model))
     json["edge_files"].push_back({{"file", count.file.string()}, {"rows", count.rows}});
   fmt::print(answers(), "{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -68,8 +73,8 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   row("neurons", plan.neuron_bytes);
   row("peak memory", plan.peak_rss);
   row("buffers in a full burst", plan.burst_buffer_bytes);
-  row(plan.weight_bytes > 0 ? "whole checkpoint" : "checkpoint", plan.checkpoint_bytes);
-  if (plan.weight_bytes > 0) row("brief checkpoint", plan.checkpoint_bytes - plan.weight_bytes);
+  row(has_brief_ones(model, plan) ? "whole checkpoint" : "checkpoint", plan.checkpoint_bytes);
+  if (has_brief_ones(model, plan)) row("brief checkpoint", plan.brief_bytes());
   fmt::print(answers(), "\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
              model.interval_steps * model.step_ms, use.rate_hz, "entries", plan.entries);
   row("their bytes", plan.entry_bytes);

@@ -40,8 +40,9 @@ void print_text(const Report& report, const launch::AssumedLayout& layout) {
     if (percent >= 0.5) row("  " + phase, fmt::format("{:.0f}%", percent));
   }
   row("checkpoint", size(forecast, "checkpoint_bytes"));
-  if (number(forecast, "weight_bytes") > 0)
-    row("  learned weights", size(forecast, "weight_bytes") + ", which most checkpoints leave out");
+  if (number(forecast, "weight_bytes") > 0) row("  learned weights", size(forecast, "weight_bytes"));
+  if (forecast.contains("brief_checkpoint_bytes"))
+    row("brief checkpoint", size(forecast, "brief_checkpoint_bytes"));
 
   const Report& interval = forecast.at("per_interval");
   fmt::print(answers(), "\nIts intervals of {:.10g} ms:\n",

@@ -69,18 +69,19 @@ double factor_bytes(const sim::Model& model, double gap_ms) {
 /// The sizes are of one disk's own processes, without copies.
 struct State {
   double weights = 0;
-  double rest = 0;  ///< A brief checkpoint, or what a link holds beside its slices.
+  double rest = 0;   ///< What a link holds beside its slices.
+  double input = 0;  ///< At most, in a checkpoint. A brief one has far less, except after a burst or a start.
   double whole_files = 1;
   double sliced_files = 2;
 
-  double whole() const { return weights + rest; }
+  double whole() const { return weights + rest + input; }
   /// Two are kept while a third is written.
   double whole_checkpoints() const { return 3 * whole_files * whole(); }
   /// One that something builds on is stored twice even on one disk.
   double anchor() const { return std::max(whole_files, 2.0) * whole(); }
   /// All slices, the link that only the older checkpoint needs, the new one, and three brief checkpoints.
   double chain(double links, double widest_link) const {
-    return sliced_files * (weights * (1 + 2 * widest_link) + (links + 2 + 3) * rest);
+    return sliced_files * (weights * (1 + 2 * widest_link) + (links + 2 + 3) * rest + 3 * input);
   }
 };
 
@@ -141,10 +142,12 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
                             : 0;
   const bool may_evict = settings.evict_after && use.disks > 2;
 
-  const double rest = plan.checkpoint_bytes - plan.weight_bytes + neurons * (index_bytes + logged);
-  const State state{.weights = processes * plan.weight_bytes,
-                    .rest = processes * (rest + file_bytes),
-                    .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
+  const double rest = plan.link_bytes() + neurons * (index_bytes + logged);
+  const State state{
+      .weights = processes * plan.weight_bytes,
+      .rest = processes * (rest + file_bytes),
+      .input = processes * std::max(plan.input_bytes, plan.weight_bytes > 0 ? plan.brief_input_bytes : 0),
+      .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
   const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
   const double states = state_bytes(model, settings, plan, state, use.is_branch, kept, gap_ms) +
                         (use.is_branch ? state.anchor() : 0) +

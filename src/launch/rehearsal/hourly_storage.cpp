@@ -47,14 +47,14 @@ Stored stored_states(const Settings& settings, const CheckpointPolicy& policy, c
     stored.add(saves * (disks > 3 ? 3 : std::min(disks, 2U)), plan.checkpoint_bytes);
     return stored;
   }
-  stored.add(saves * std::min(disks, 2U), plan.checkpoint_bytes - plan.weight_bytes);
+  stored.add(saves * std::min(disks, 2U), plan.brief_bytes());
   // A slice is half a cycle old on average.
   const auto cycles_for = [&](Duration replay) {
     return std::min(saves, hour_s * replay_share / (2 * to_seconds(replay)));
   };
   const auto add_links = [&](double copies, double cycles, double links_of_a_cycle) {
     const double links = std::min(saves, cycles * links_of_a_cycle);
-    if (links > 0) stored.add(copies * links, plan.weight_bytes * cycles / links);
+    if (links > 0) stored.add(copies * links, plan.weight_bytes * cycles / links + plan.link_bytes());
   };
   if (settings.weights_every_ms > 0) {
     add_links(2, std::min(saves, model_ms / settings.weights_every_ms), most_links);

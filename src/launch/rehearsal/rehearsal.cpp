@@ -165,6 +165,14 @@ Report forecasts_of(RehearsedRank& rehearsed, const RehearsalRequest& request) {
                       {"weight_bytes", weight_bytes},
                       {"record_bytes", std::round(record_bytes(model, rehearsed.activity))},
                       {"record_ms", model.last_step * model.step_ms}};
+  // A brief one cannot be measured, since it goes by all processes' spikes in flight.
+  if (learning != nullptr && sim::can_replay(model)) {
+    const Settings settings = settings_from(request.options);
+    forecasts["brief_checkpoint_bytes"] =
+        std::round(sim::plan(model, settings.processes, request.layout.workers, settings.engine,
+                             forecasts["rate_hz"].get<double>())
+                       .brief_bytes());
+  }
   for (std::size_t i = 0; i < model.populations.size(); ++i)
     forecasts["rates_hz"][model.populations[i].name] = rehearsed.activity[i].rate_hz;
   return forecasts;

@@ -295,3 +295,37 @@ def test_parameters_that_go_by_position_do_not_make_the_plan_refuse_a_run_that_f
     write_sheet(lab, " + x", C_m=250, tau_m=10, tau_syn_ex=2, tau_syn_in=3)
     plan, taken = plan_and_run(lab, "run", "--processes", 1, "--threads", 1)
     assert plan["memory_bytes"]["peak_rss"] < 1.15 * taken["peak_rss"]
+
+
+LEARNING = '[[synapse_type]]\nname = "t"\nmodel = "stdp_synapse"\nparams = { lambda = 1e-6 }\n'
+DRIVEN = """model = "iaf_psc_exp"
+record = 0
+[[stimulus]]
+model = "poisson_generator"
+target = "E"
+rate = 1500
+weight = 100"""
+LATE = 'synapse_type = "t"\nweight = 0.01\ndelay = { distribution = "uniform", min = 1, max = 20 }'
+
+
+def plan_and_run_within_its_room(lab, *options):
+    options = ("--processes", 1, "--threads", 1, "--checkpoint-every", 100, *options)
+    plan = json.loads(lab.call("plan", "model.toml", "--json", "--rate", 8, *options).stdout)
+    done = lab.call("run", "model.toml", "--out", "run", "--disk-budget", plan["disk_bytes"], *options)
+    assert "room" not in done.stderr
+    return plan, lab.report()
+
+
+def test_a_brief_checkpoint_is_about_as_large_as_planned(lab):
+    write_model(lab, 1000, 2000, DRIVEN, f"indegree = 500\n{LATE}", more=LEARNING)
+    plan, report = plan_and_run_within_its_room(lab, "--weights-every", "4checkpoints")
+    assert 1 < plan["brief_checkpoint_bytes"] / report["saving"]["final_checkpoint_bytes"] < 1.5
+
+
+@pytest.mark.parametrize("name", ["alpha", "tau_plus"])
+def test_values_and_traces_of_single_synapses_are_planned(lab, name):
+    own = f'individual = ["{name}"]\n[[synapse_values]]\nsynapse_type = "t"\nparams = {{ {name} = 1.5 }}'
+    write_model(lab, 300, 2000, DRIVEN, f"indegree = 500\n{LATE}", more=LEARNING + own)
+    plan, report = plan_and_run_within_its_room(lab)
+    assert "brief_checkpoint_bytes" not in plan
+    assert report["memory_bytes"]["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.15)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/model/synapse_values.hpp"
 #include "simulator/numerics/expression.hpp"
 
 namespace spikemux::sim {
@@ -28,6 +29,10 @@ double model_bytes(const Model& model) {
   }
   for (const Projection& each : model.projections)
     bytes += section_bytes + bytes_of(each.weight) + bytes_of(each.delay_ms);
+  for (const auto& section : model.synapse_values) {
+    const std::size_t row_bytes = sizeof(SynapseValues::Listed) + section->columns.size() * sizeof(double);
+    bytes += section_bytes + readings * static_cast<double>(section->listed.size() * row_bytes);
+  }
   for (const Stimulus& each : model.stimuli) {
     bytes += section_bytes + bytes_of(each.weight) + bytes_of(each.delay_ms);
   }

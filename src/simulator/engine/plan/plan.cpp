@@ -14,6 +14,7 @@
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/plan/block_plan.hpp"
 #include "simulator/engine/plan/fullest.hpp"
+#include "simulator/engine/plan/individual_bytes.hpp"
 #include "simulator/engine/plan/model_bytes.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
@@ -42,6 +43,11 @@ constexpr double saved_list_bytes = 3 * sizeof(double);
 constexpr double most_saving_bytes = 5e6;
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
+
+/// In a BriefInput: a neuron's head, the head and checksum of each port, and a difference with its key.
+constexpr double brief_neuron_bytes = 3;
+constexpr double brief_port_bytes = 6;
+constexpr double difference_bytes = 7;
 
 /// A type, and a range of sources.
 using Group = std::tuple<SynapseType, SourceId, std::uint32_t>;
@@ -95,9 +101,11 @@ struct Census {
   double learning = 0;
   double from_files = 0;
   double bytes_of_drawn = 0;
-  double delay_steps = 0;   // summed over synapses
-  double queued_items = 0;  // if a spike passes each synapse
-  double item_steps = 0;    // their delays' sum
+  double delay_steps = 0;       // summed over synapses
+  double fleeting_steps = 0;    // the same for those that do not keep what they have delivered
+  double learning_squares = 0;  // the squares of the learning ones' delays
+  double queued_items = 0;      // if a spike passes each synapse
+  double item_steps = 0;        // their delays' sum
 
   Census(const Model& model, std::span<const double> by_projection, const RowTypes& row_types,
          const InputGrid& grid, double patches, bool draws)
@@ -122,10 +130,13 @@ struct Census {
       by_port[port_of(projection.receptor)] += connections;
       learning += connections * learned_doubles(model.synapse_types[projection.type]);
       if (projection.rule == Rule::from_file) from_files += connections;
-      delay_steps += connections * mean_delay_steps(model, projection);
+      const double delay = mean_delay_steps(model, projection);
+      delay_steps += connections * delay;
+      if (!can_pass_again(model.synapse_types[projection.type])) fleeting_steps += connections * delay;
+      if (learns(model.synapse_types[projection.type])) learning_squares += connections * delay * delay;
       const double items = connections * (grid.has_doubles(projection.type) ? parts_of_a_double : 1);
       queued_items += items;
-      item_steps += items * mean_delay_steps(model, projection);
+      item_steps += items * delay;
     }
     for (const auto& [group, fan_out] : groups) {
       fan_outs.push_back(fan_out);
@@ -250,7 +261,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
   double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
-  const double brief_input_bytes = census.learning > 0 ? std::max(input_bytes(queued), ring_bytes) : 0;
+  const double second_input_bytes = census.learning > 0 ? std::max(input_bytes(queued), ring_bytes) : 0;
   double entries = entries_of_all_sources(model, processes, patches, row_types, options);
   if (placement.block_size() > 1) {
     const BlockPlan blocks(model, row_types, process_for(geometry.max_delay), options, placement,
@@ -268,8 +279,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const StoreBytes stores(model, row_types, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
+  const IndividualBytes individual(model, fullest.synapses);
+
   Plan result{.synapses = census.on_all_processes,
-              .synapse_bytes = stores.used + census.bytes_of_drawn,
+              .synapse_bytes = stores.used + census.bytes_of_drawn + individual.arrays,
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
@@ -282,14 +295,15 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                               input_bytes(0) + neurons * fired_spike_bytes;
 
   const double while_running =
-      result.buffer_bytes + result.neuron_bytes + brief_input_bytes + SourceTraces::predict_bytes(traces) +
-      sample_bytes(model, parts, rate_hz) + workers * weight_list_bytes(census.learning / workers) +
+      result.buffer_bytes + result.neuron_bytes + second_input_bytes + individual.while_saving +
+      SourceTraces::predict_bytes(traces) + sample_bytes(model, parts, rate_hz) +
+      workers * weight_list_bytes(census.learning / workers) +
       static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
       (census.learning > 0 ? workers * learner_bytes : 0) +
       largest_learning_indegree(model) * saved_list_bytes +
       std::min(most_saving_bytes, census.learning * sizeof(double));
-  const double built =
-      census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn + result.table_bytes;
+  const double built = census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn +
+                       individual.arrays + result.table_bytes;
   result.inherited_bytes = 2 * position_bytes(model);
   result.peak_rss =
       result.inherited_bytes + model_bytes(model) + space_bytes(model) +
@@ -298,13 +312,18 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * ports.mean * neurons * geometry.max_delay;
-  const double stored_sums = cells * -std::expm1(-pending / cells);
-  const double stored_input = spikes_give_input(model)
-                                  ? neurons * (1 + ports.mean + 2 * spikes_per_step * geometry.max_delay)
-                                  : stored_sums * (sizeof(double) + 2);
+  const auto cells_hit_by = [&](double deliveries) { return cells * -std::expm1(-deliveries / cells); };
+  const double volley_bytes = 2 * spikes_per_step * geometry.max_delay;
+  result.input_bytes = spikes_give_input(model) ? neurons * (1 + ports.mean + volley_bytes)
+                                                : cells_hit_by(pending) * (sizeof(double) + 2);
+  // A learning synapse differs from what it has delivered if its source has fired again since.
+  const double differing =
+      spikes_per_step * (census.fleeting_steps + spikes_per_step * census.learning_squares / 2);
+  result.brief_input_bytes = neurons * (brief_neuron_bytes + ports.mean * brief_port_bytes + volley_bytes) +
+                             cells_hit_by(std::min(differing, pending)) * difference_bytes;
   result.weight_bytes = census.learning * sizeof(double);
-  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes(model) + stored_input + result.weight_bytes +
-                            traces * SourceTraces::saved_bytes +
+  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes(model) + result.input_bytes +
+                            result.weight_bytes + individual.saved + traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(model, rate_hz * history_s);
 
   result.entries = firing_share * entries;

@@ -19,8 +19,15 @@ struct Plan {
   double burst_buffer_bytes = 0;  ///< If every neuron fires in one step.
   double checkpoint_bytes = 0;    ///< A whole one.
   double weight_bytes = 0;        ///< The learned weights in it, which a brief one lacks.
+  double input_bytes = 0;         ///< The pending input in it, which slices lack.
+  /// What a brief one usually has in place of that. After a burst it may be as much.
+  double brief_input_bytes = 0;
   double entries = 0;
   double entry_bytes = 0;  ///< Without frame headers.
+
+  /// What a link of slices holds beside its weights.
+  double link_bytes() const { return checkpoint_bytes - weight_bytes - input_bytes; }
+  double brief_bytes() const { return link_bytes() + brief_input_bytes; }
 };
 
 Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz);
