@@ -147,6 +147,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [two-levels-of-slices](two-levels-of-slices.md) | Fresh slices on the own disk shorten most recoveries, and a slow link is sent beside the checkpoints. | In part: [shortcuts](shortcuts.md) |
 | [fetching-beside-the-replay](fetching-beside-the-replay.md) | After an eviction, a stage waits only for its own link. What saving consists of, and the forecast of a lost disk. | |
 | [shortcuts](shortcuts.md) | Fresh slices take any spare room, and survivors of a loss skip ahead by them. Bases are no longer written. | |
+| [slices-for-scripts](slices-for-scripts.md) | A script's run stores slices, and a change of its learning begins a new chain. | |
+| [planning-brief-checkpoints](planning-brief-checkpoints.md) | `plan` prints a brief checkpoint's usual size, keeps room for its worst, and counts individual synapses. | |
 | [live-moves](live-moves.md) | Learned weights go from memory to memory beside the run, and only the neurons that have arrived are replayed. | |
 | [shared-folder](shared-folder.md) | A rank checks its right once for a save, and the members enter a folder side by side. | |
 | [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |

@@ -60,4 +60,4 @@ Two met [bug 1870](bugs/1870-a-taken-back-checkpoint-stays.md). All others print
 - Only the first machine has the answers. With local disks, its loss ends the script for good, though `resume` still takes the run on. `LogCopies` could copy them too.
 - A fault that ends a kept run still starts it anew from step 0 in a further folder. It could go on in place, by `_returns_again` in `live.py`, and start anew only if that is refused.
 - A pool's workers take their run numbers in any order, so they are refused. They would have to find their folder by its model and requests.
-- A kept run has no slices. A replay would have to be cut at each edit of a synapse type, each set weight and each new build, and `taken_back` would have to drop later links too.
+- A kept run had no slices. It [has them now](slices-for-scripts.md).

@@ -102,8 +102,16 @@ class Replayer {
   /// Until the next load or reset, one may also start at this step, whatever keep_since() says later.
   virtual void keep_also_since(Step /*step*/) {}
 
+  /// For an application that is changed from outside, and alike on all processes: whether a replay would
+  /// still lead from the last reset, load or Simulation::save() to the present state. If not, the next
+  /// checkpoint is whole, and no later one builds on anything before it. Until then, only a reset or a load
+  /// may make it true again. It must be false once sources were added.
+  virtual bool can_replay() const { return true; }
+
   /// Collective: as Simulation::save(), without the replayable state.
   virtual void save_brief(ItemWriter& items) = 0;
+  /// Collective, before the first stage, with the step and the totals of the brief checkpoint.
+  virtual void begin_replay(Step /*step*/, const ItemReader& /*totals*/) {}
   /// Collective, for each stage in turn: computes the replayable state of `past.step`. Up to a branch's first
   /// step, the spikes count with the origin's parameters. One of the next two follows the last stage.
   virtual void replay(const Past& past) = 0;

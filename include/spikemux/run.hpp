@@ -54,9 +54,9 @@ class Simulation {
   /// Asked after connect(), for an application that chooses its placement there. It replaces
   /// RunOptions::placement.
   virtual std::optional<Placement> placement() const { return {}; }
-  /// For an application that adds sources while it runs, and has no replayer(): how many it has now, alike
-  /// on all processes. They lie as Placement::with_sources() puts them, and load() gets those that were
-  /// saved. The placement that run() is given has the sources of step 0.
+  /// For an application that adds sources while it runs: how many it has now, alike on all processes. They
+  /// lie as Placement::with_sources() puts them, and load() gets those that were saved. The placement that
+  /// run() is given has the sources of step 0.
   virtual std::optional<std::uint64_t> growing_sources() const { return {}; }
   /// Goes to step 0.
   virtual void reset() = 0;

@@ -144,11 +144,36 @@ Ballot IntervalLoop::simulate_interval() {
   if (ends_unannounced_) so_far_.before_sudden_end = step_;
   interval.last = std::min(interval.last, last_step());
   samples_.take_from(simulation_, interval);
-  if (log_) log_->add(simulation_.replayer()->fired());
-  if (next_log_) next_log_->add(simulation_.replayer()->fired());
+  log_interval();
   step_ = interval.last;
   observer_.on_interval(interval);
   return tally;
+}
+
+void IntervalLoop::log_interval() {
+  const Replayer* const host = simulation_.replayer();
+  if (host == nullptr || is_whole_forced_) return;
+  if (host->can_replay()) {
+    if (log_) log_->add(host->fired());
+    if (next_log_) next_log_->add(host->fired());
+    return;
+  }
+  is_whole_forced_ = true;
+  cadence_.force_whole(simulation_.state_bytes());
+  log_.reset();
+  next_log_.reset();
+  forms_.reset();
+}
+
+// The change may have made the state larger or smaller, so all is judged anew.
+void IntervalLoop::begin_new_chain() {
+  const CheckpointPolicy& policy = options_.checkpoints;
+  if (!needs_log(context_, policy, simulation_.replayer())) return;
+  const StartingPoint whole{.step = step_, .checkpoint = SavedCheckpoint{context_.id_at(step_)}};
+  forms_.emplace(context_, policy, *simulation_.replayer(), whole, so_far_.build);
+  log_.emplace(context_.placement, context_.rank(), step_);
+  brief_bytes_ = usual_state_bytes(simulation_, true);
+  if (bounds_recovery(policy)) cadence_.set_longest_period(longest_period(policy));
 }
 
 bool IntervalLoop::is_last(const Ballot& tally) const {
@@ -366,6 +391,8 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (forms_) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
     form_ = forms_->choose(step_, *log_, job.ends_run, brief_bytes_);
+  } else {
+    form_ = Form::whole;
   }
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
@@ -375,6 +402,7 @@ void IntervalLoop::add_state(SaveJob& job) {
     job.part = begin_part(context_, step_, {}, {}, StateKind::checkpoint, simulation_.growing_sources());
     simulation_.save(*job.part);
     if (log_) log_.emplace(context_.placement, context_.rank(), step_);
+    if (std::exchange(is_whole_forced_, false) && !job.ends_run) begin_new_chain();
   } else {
     const bool has_link = forms_->chosen_slices() != 0;
     const std::optional<Chain>& sending = forms_->sending();

@@ -46,6 +46,10 @@ class IntervalLoop {
   bool advance();
   /// Returns the tally.
   Ballot simulate_interval();
+  /// After each interval: logs its spikes, or gives up the chain if the application was changed in it.
+  void log_interval();
+  /// Collective, after the whole checkpoint that such a change has forced.
+  void begin_new_chain();
   bool is_last(const Ballot& tally) const;
   bool saves_at(Step step, const Ballot& tally) const;
   Counts repeat(Counts own, const Counts& finished);
@@ -105,7 +109,8 @@ class IntervalLoop {
   TimePoint checkpoint_time_;
   TimePoint checkpoint_work_ = work_until(scheduler_.now());
   TimePoint saved_work_ = checkpoint_work_;
-  std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
+  bool is_whole_forced_ = false;                     // the next save, by a change of the application
+  std::optional<SpikeLog> log_;                      // unless the next checkpoint is whole in any case
   std::optional<SpikeLog> next_log_;                 // since the link that is being sent apart
   std::optional<FormChoice> forms_;                  // with `log_`
   FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun

@@ -105,8 +105,6 @@ class Runner {
     context.record_policy = options_.record;
     recovery_.taken_back = simulation_.taken_back();
     context.sources_grow = simulation_.growing_sources().has_value();
-    if (context.sources_grow && simulation_.replayer() != nullptr)
-      throw UsageError("an application that adds sources cannot have a replayer");
     recovery_.passes_early_end = so_far_.passes_early_end;
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;

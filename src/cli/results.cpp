@@ -165,7 +165,13 @@ int weights(const Arguments& arguments) {
                                  launch::digest_of_changes_in(folder, saved.step), folder);
     if (saved.step != reached) require_same_wiring(folder, saved.step, reached);
   };
-  const sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
+  sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
+  std::optional<launch::StoredModel> as_saved;  // The script may have changed a rule since then.
+  if (manifest.has_changes() && !manifest.is_earlier()) {
+    options.model_of = [&](Step step) -> const sim::Model& {
+      return as_saved.emplace(folder, manifest, step).model();
+    };
+  }
   std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.
   export_chosen_weights(arguments, model, type, [&]() -> sim::WeightReader& {
     if (!reader) open_before_removal(folder, [&] { reader.emplace(model, *disk, folder, choice, options); });

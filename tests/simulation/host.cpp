@@ -138,16 +138,19 @@ Digest Host::connect() {
 void Host::reset() {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = model_.initial(ids_[i]);
   totals_ = {0, 0};
+  is_changed_ = false;
   arrive_at(0);
 }
 
 void Host::load(Step step, ItemReader& items) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = read_neuron(items, ids_[i]);
   totals_ = {0, 0};
+  is_changed_ = false;
   arrive_at(step);
 }
 
 void Host::save(ItemWriter& items) {
+  is_changed_ = false;
   for (std::uint32_t i = 0; i < ids_.size(); ++i) items.add(ids_[i], item_of(ids_[i], neurons_[i]));
 }
 
@@ -188,6 +191,7 @@ void Host::replay(const Past& past) {
 void Host::load_brief(Step step, ItemReader& items) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = complete_neuron(items, i);
   totals_ = {0, 0};
+  is_changed_ = false;
   arrive_at(step);
 }
 
@@ -219,6 +223,7 @@ Neuron Host::complete_neuron(ItemReader& brief, std::uint32_t index) const {
 
 Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   witness_.on_compute(interval);
+  for (Step step = interval.first; step <= interval.last; ++step) is_changed_ |= model_.is_changed_in(step);
   fired_.clear();
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
     for (Step step = interval.first; step <= interval.last; ++step) {

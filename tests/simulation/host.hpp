@@ -58,6 +58,7 @@ class Host final : public Simulation, Replayer {
   /// So much that a run which may choose writes brief checkpoints, until it has timed what that spares.
   std::uint64_t replayable_bytes() const override { return std::uint64_t{1} << (29 + model_.seed % 2); }
   std::span<const Spike> fired() const override { return fired_; }
+  bool can_replay() const override { return !is_changed_; }
   void save_brief(ItemWriter& items) override { save_slices(0, items); }
   bool has_slices() const override { return model_.has_slices; }
   void save_slices(Slices slices, ItemWriter& items) override;
@@ -93,6 +94,7 @@ class Host final : public Simulation, Replayer {
   std::vector<Spike> fired_;
   Totals totals_;
   Step step_ = 0;
+  bool is_changed_ = false;  // since the last whole save, load or reset
   std::unique_ptr<LiveMove> leaving_;
   std::unique_ptr<LiveMove> arriving_;
 };

@@ -22,6 +22,7 @@ Model Model::draw(Chance& chance) {
 
 std::uint32_t Model::update(Neuron& neuron, SourceId id, Step step) const {
   neuron.state = mix(neuron.state + std::exchange(neuron.input[step % Neuron::max_delay], 0));
+  if (is_changed_in(step)) neuron.learned += mix(step + id);
   if (step == burst_step) return id == 0 ? burst_spikes : 1;
   return neuron.state % fires_one_in == 0 ? 1 : 0;
 }

@@ -28,6 +28,8 @@ struct Model {
   /// Returns what the delivery adds to the run's digest.
   Digest deliver(Neuron& target, SourceId target_id, Spike spike) const;
   static void learn(Neuron& target, Spike spike) { target.learned += mix(digest_of(spike)); }
+  /// Whether update() then changes what is learned, in a way that no replay knows.
+  bool is_changed_in(Step step) const { return has_changes && mix(seed ^ step) % (8 * interval_steps) == 0; }
   std::vector<SourceId> sources_of(SourceId target) const;
   RecordPolicy record_policy() const;
 
@@ -45,6 +47,7 @@ struct Model {
   bool has_racks = false;         ///< Whether a lost disk takes those of the next machines with it.
   bool has_shards = false;        ///< Whether an eviction or a move leaves most neurons where they are.
   bool has_live_moves = false;    ///< Whether neurons often move, and what they have learned goes ahead.
+  bool has_changes = false;       ///< Whether it is changed from outside, as by a script.
   bool has_long_record = false;   ///< Whether its few spikes are spread and checked as a long record is.
 };
 

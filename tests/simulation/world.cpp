@@ -21,6 +21,9 @@ constexpr std::uint64_t first_seed_with_long_records = 250'000'000;
 /// In each quarter of a billion with slices, the seeds from this one on make live moves.
 constexpr std::uint64_t first_seed_with_live_moves = 125'000'000;
 
+/// Before those, the seeds from this one on are changed from outside.
+constexpr std::uint64_t first_seed_with_changes = 100'000'000;
+
 /// The seeds from this one on are histories of machines that are replaced and come back.
 constexpr std::uint64_t first_seed_of_histories = 2'000'000'000;
 
@@ -32,6 +35,8 @@ Model draw_model(std::uint64_t seed, Chance& chance) {
   model.has_long_record = seed % (2 * first_seed_with_long_records) >= first_seed_with_long_records;
   model.has_live_moves =
       model.has_slices && seed % (2 * first_seed_with_live_moves) >= first_seed_with_live_moves;
+  model.has_changes = model.has_slices && !model.has_live_moves &&
+                      seed % (2 * first_seed_with_live_moves) >= first_seed_with_changes;
   return model;
 }
 

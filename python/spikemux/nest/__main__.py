@@ -38,6 +38,7 @@ RUN_OPTIONS = (
     "witness",
     "racks",
     "checkpoint-every",
+    "weights-every",
     "recover-within",
     "disk-budget",
 )

@@ -77,6 +77,7 @@ SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief,
 /// `brief` has the spikes of the `logged` steps.
 SpikeLog replay_items(const Context& context, Replayer& host, ItemReader& brief, StepRange logged,
                       const Chain& chain, const ReplayStart& start, const LinkFiles& links) {
+  host.begin_replay(logged.last, brief);
   if (!chain.empty()) return replay_chain(context, host, brief, logged, chain, start, links);
   std::optional<OwnItems> base;
   if (start.id) base.emplace(context, start.step(), start.parts, "base");

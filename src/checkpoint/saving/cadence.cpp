@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace spikemux::checkpoint {
+namespace {
+
+UsualCost guessed_cost(std::uint64_t state_bytes) { return UsualCost(Duration(state_bytes / 3)); }
+
+}  // namespace
 
 double patience_of(const CheckpointPolicy& policy) {
   return std::max(1.0, 1.0 * policy.longest_recovery / CheckpointPolicy().longest_recovery);
@@ -11,11 +16,19 @@ double patience_of(const CheckpointPolicy& policy) {
 Cadence::Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period, Duration shortest_period)
     : longest_period_(longest_period),
       shortest_period_(shortest_period),
-      cost_(Duration(state_bytes / 3)),
+      cost_(guessed_cost(state_bytes)),
+      last_begun_(start.time),
       saved_(start),
       due_(start.time + period()) {}
 
+void Cadence::force_whole(std::uint64_t state_bytes) {
+  is_forced_ = true;
+  if (!forced_cost_) forced_cost_ = guessed_cost(state_bytes);
+}
+
 void Cadence::on_begun(Moment start, Duration held) {
+  was_forced_ = std::exchange(is_forced_, false);
+  last_begun_ = start.time;
   begun_ = start;
   held_ = held;
   if (start.step > saved_.step) step_time_ = (start.time - saved_.time) / (start.step - saved_.step);
@@ -29,7 +42,7 @@ Duration Cadence::on_saved(Moment now, double fixed_share) {
   all_held_ += held_;
   all_lost_ += lost;
   const Duration cost = std::max(held_, lost);
-  cost_.add(std::chrono::duration_cast<Duration>(cost * fixed_share));
+  (was_forced_ ? forced_cost_.value() : cost_).add(std::chrono::duration_cast<Duration>(cost * fixed_share));
   due_ = begun.time + period();
   if (longest_period_ < longest) {
     // The simulation waits for a save that is not complete by then.
@@ -43,6 +56,11 @@ Duration Cadence::on_saved(Moment now, double fixed_share) {
 
 Duration Cadence::period() const {
   return std::clamp<Duration>(cost_.value() * 100 / budget_percent, shortest_period_, longest_period_);
+}
+
+Duration Cadence::forced_period() const {
+  return std::clamp<Duration>(forced_cost_.value().value() * 100 / budget_percent, shortest_period_,
+                              std::max(longest, longest_period_));
 }
 
 }  // namespace spikemux::checkpoint

@@ -49,7 +49,10 @@ class Cadence {
   Cadence(Moment start, std::uint64_t state_bytes, Duration longest_period = longest,
           Duration shortest_period = shortest);
 
-  bool due(TimePoint now) const { return now >= due_; }
+  bool due(TimePoint now) const { return now >= (is_forced_ ? last_begun_ + forced_period() : due_); }
+  /// The next checkpoint has to be whole. Such forced ones are timed apart, and may be as rare as any.
+  void force_whole(std::uint64_t state_bytes);
+  void set_longest_period(Duration period) { longest_period_ = period; }
 
   void on_begun(Moment start, Duration held);
   /// Returns the cost, or 0 if none was begun. Rarer checkpoints would spare only its `fixed_share`, so that
@@ -60,10 +63,15 @@ class Cadence {
 
  private:
   Duration period() const;
+  Duration forced_period() const;
 
   Duration longest_period_;
   Duration shortest_period_;
   UsualCost cost_;
+  std::optional<UsualCost> forced_cost_;
+  bool is_forced_ = false;   // the next checkpoint
+  bool was_forced_ = false;  // the last one begun
+  TimePoint last_begun_;
   std::optional<Moment> begun_;  // while one is under way
   Moment saved_;
   Duration held_{};

@@ -110,7 +110,7 @@ int width_of_whole(const Context& context) {
 }  // namespace
 
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host) {
-  if (host == nullptr || policy.when == CheckpointPolicy::When::never) return false;
+  if (host == nullptr || !host->can_replay() || policy.when == CheckpointPolicy::When::never) return false;
   if (policy.replayable != Replayable::automatic) return policy.replayable == Replayable::replayed;
   return holds_anywhere(context.communicator, Channel::main,
                         host->replayable_bytes() >= least_replayable_bytes);

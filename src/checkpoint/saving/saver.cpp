@@ -228,11 +228,11 @@ void Saver::send_link() {
 }
 
 /// Once the `chain` has the link, or no chain will.
-void Saver::end_sending(const Chain& chain, bool ends_run) {
+void Saver::end_sending(const Chain& chain, bool ends_chain) {
   const CheckpointId id = sending_.value().id();
   const bool is_taken = chain.contains(id, StateKind::slices);
-  if (is_taken || ends_run) sending_.reset();
-  if (is_taken || !ends_run) return;
+  if (is_taken || ends_chain) sending_.reset();
+  if (is_taken || !ends_chain) return;
   context_.communicator.barrier(checkpoint_channel);
   Removal removal(context_);
   removal.add_own(id, StateKind::slices);
@@ -244,7 +244,7 @@ void Saver::commit(Commit commit) {
   if (job.link && !job.part) return lay_link(job);
   const bool is_brief = job.part && job.part->anchor();
   const Chain chain = job.part ? job.part->chain() : Chain();
-  if (sending_) end_sending(chain, job.ends_run);
+  if (sending_) end_sending(chain, job.ends_run || !is_brief);
   std::optional<CheckpointId> anchor;
   std::optional<CheckpointId> stored;
   std::vector<Holders> holders = retention_.newest().value_or(SavedCheckpoint()).holders;

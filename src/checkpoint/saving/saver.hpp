@@ -113,7 +113,7 @@ class Saver {
   void commit_jobs();
   void commit(Commit commit);
   void send_link();
-  void end_sending(const Chain& chain, bool ends_run);
+  void end_sending(const Chain& chain, bool ends_chain);
   void lay_link(const SaveJob& job);
   void settle(Step step);
   bool is_ending();

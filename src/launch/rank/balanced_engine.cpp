@@ -260,7 +260,7 @@ void BalancedEngine::compare_times(Step step) {
     begin_move({agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience}, step);
 }
 
-// A script's run, like any that copies its weights in every save, has no replay to spare.
+// A run that copies its weights in every save has no replay to spare. A script may change them on their way.
 bool BalancedEngine::can_move_alive(double share) const {
   const Settings& settings = job_.settings;
   return balances_ && !job_.manifest.has_changes() && sim::can_replay(model()) &&

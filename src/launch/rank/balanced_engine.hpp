@@ -38,6 +38,7 @@ class BalancedEngine final : public PortionedSimulation {
 
   const VitalsWatch& vitals_watch() const { return monitor_.vitals_watch(); }
   sim::Engine& engine() { return *engine_; }
+  const sim::Engine& engine() const { return *engine_; }
   /// Collective, within an epoch: lets `edit` give the job's model other weights.
   void rebuild(const std::function<void()>& edit);
   /// Before connect(), which then builds for the job's model as it is by then.

@@ -164,12 +164,28 @@ void SteeredEngine::reset() {
 }
 
 void SteeredEngine::load(Step step, ItemReader& items) {
-  go_to(step);
-  require_same_changes(communicator_, step, items,
-                       director_ ? std::optional(director_->changes_so_far()) : std::nullopt, job_.folder);
-  loaded_totals_ = items.totals();
-  loaded_totals_.resize(steered_total_count);
+  go_to_saved(step, items);
   balanced_.load(step, items);
+}
+
+void SteeredEngine::go_to_saved(Step step, const ItemReader& totals) {
+  go_to(step);
+  require_same_changes(communicator_, step, totals,
+                       director_ ? std::optional(director_->changes_so_far()) : std::nullopt, job_.folder);
+  loaded_totals_ = totals.totals();
+  loaded_totals_.resize(steered_total_count);
+}
+
+bool SteeredEngine::can_replay() const {
+  const sim::Model& now = job_.model;
+  return !has_changed_learning_ && balanced_.engine().learning() != nullptr && sim::can_replay(now) &&
+         now.neurons() == first_.neurons() && now.dormant_until == max_step;
+}
+
+Replayer& SteeredEngine::learning() const {
+  Replayer* const own = balanced_.engine().learning();
+  if (own == nullptr) throw FormatError("it has spikes to replay, but nothing learns from them");
+  return *own;
 }
 
 void SteeredEngine::go_to(Step step) {
@@ -179,7 +195,7 @@ void SteeredEngine::go_to(Step step) {
   held_.clear();
   samples_.clear();
   outbound_.clear();
-  has_late_events_ = false;
+  has_late_events_ = has_changed_learning_ = false;
   earlier_totals_.assign(sim::total_count, 0);
   loaded_totals_.assign(steered_total_count, 0);
   if (director_) {
@@ -282,6 +298,7 @@ void SteeredEngine::edit(ByteView text) {
   if (!is_valid([&] { read.emplace(model(), text); })) return;
   if (director_) director_->accept();
   sim::Edit& edit = read.value();
+  if (!edit.leaves_learning()) has_changed_learning_ = true;
   for (const auto& [type, renewed] : edit.changed_types()) engine().settle(type, passed_, &renewed);
   if (edit.needs_build()) return rebuild_for(edit);
   engine().change([&] { edit.apply(model()); }, edit.renewal());
@@ -292,6 +309,7 @@ void SteeredEngine::set_weights(ByteView body) {
   if (!is_valid([&] { read.emplace(model(), body); })) return;
   if (director_) director_->accept();
   sim::WeightEdit& edit = read.value();
+  has_changed_learning_ = true;
   engine().settle(edit.choice().type, passed_);
   if (make_room(body, model())) rebuild(as_origin(), [] {});
   engine().visit_learned(edit.choice(), [&](Worker, const sim::LearningSynapse& each, double& weight) {
@@ -305,6 +323,7 @@ sim::OriginModel SteeredEngine::as_origin() {
 
 /// As a branch does it, so that the input on its way keeps the old weights.
 void SteeredEngine::rebuild(sim::OriginModel origin, const std::function<void()>& change) {
+  has_changed_learning_ = true;
   ItemsInMemory items;
   balanced_.save(items);
   earlier_totals_ = totals();
@@ -338,6 +357,7 @@ void SteeredEngine::wake_if_due() {
 
 Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   if (taken_back_) welcome_back();
+  fired_.clear();
   if (const TimePoint now = std::chrono::steady_clock::now(); director_ && now > next_look_) {
     next_look_ = now + look_period;
     if (goal_.passed > interval.last && events_after_ < max_step && director_->is_deserted())
@@ -361,6 +381,7 @@ Ballot SteeredEngine::advance_piece(Interval steps, Ballot ballot, std::vector<S
   const Ballot tally = balanced_.advance(steps, ballot, record);
   balanced_.take_samples(samples_);
   step_ = passed_ = steps.last;
+  fired_.insert(fired_.end(), engine().fired().begin(), engine().fired().end());
   if (steps.last > events_after_) {
     outbound_.add(std::span(record).subspan(spikes), std::span(samples_).subspan(samples));
     outbound_.add_fired(engine().fired(), engine().own_placement(), first_);
@@ -376,6 +397,7 @@ void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
   engine().hold(steps, held_);
   balanced_.take_samples(samples);
   step_ = steps.last;
+  std::ranges::copy(std::span(held_).subspan(held), std::back_inserter(fired_));
   std::ranges::copy_if(std::span(held_).subspan(held), std::back_inserter(record),
                        [&](Spike spike) { return is_recorded(model(), spike.source); });
   std::ranges::copy_if(samples, std::back_inserter(samples_),
@@ -414,11 +436,21 @@ void SteeredEngine::take_samples(std::vector<Sample>& samples) {
   samples_.clear();
 }
 
-/// A recovery from this checkpoint cannot give the script the events before it.
 void SteeredEngine::save(ItemWriter& items) {
+  before_saving();
+  balanced_.save(items);
+  has_changed_learning_ = false;
+}
+
+void SteeredEngine::save_brief(ItemWriter& items) {
+  before_saving();
+  learning().save_brief(items);
+}
+
+/// A recovery from this checkpoint cannot give the script the events before it.
+void SteeredEngine::before_saving() {
   send_events();
   secure_log(false);
-  balanced_.save(items);
   if (director_) saved_history_ = {passed_, director_->changes_so_far()};
 }
 

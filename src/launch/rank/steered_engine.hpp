@@ -4,6 +4,8 @@
 // NEST passes a slice's spikes through their synapses only when the next slice begins. So an advance ends
 // with those spikes held, and orders are taken inside an interval of run(), which is whole slices. A
 // checkpoint therefore never has held spikes. See journal/live-kernel.md.
+//
+// It is its own Replayer, since an order may replace the engine. See journal/slices-for-scripts.md.
 #pragma once
 
 #include "launch/rank/balanced_engine.hpp"
@@ -14,7 +16,7 @@
 
 namespace spikemux::launch {
 
-class SteeredEngine final : public Simulation {
+class SteeredEngine final : public Simulation, private Replayer {
  public:
   /// Builds nothing before connect(). Keeps all four references.
   SteeredEngine(const Job& job, Communicator& communicator, RankWorkers& workers, Monitor& monitor);
@@ -40,8 +42,28 @@ class SteeredEngine final : public Simulation {
   std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
   std::optional<Interval> taken_back() const override { return taken_back_; }
   Step last_step() const override { return final_step_; }
+  /// Also if nothing learns yet.
+  Replayer* replayer() override { return this; }
 
  private:
+  std::uint64_t replayable_bytes() const override { return learning().replayable_bytes(); }
+  std::span<const Spike> fired() const override { return fired_; }
+  void keep_since(Step step) override { learning().keep_since(step); }
+  bool can_replay() const override;
+  void save_brief(ItemWriter& items) override;
+  void begin_replay(Step step, const ItemReader& totals) override { go_to_saved(step, totals); }
+  void replay(const Past& past) override { learning().replay(past); }
+  void load_brief(Step step, ItemReader& items) override { learning().load_brief(step, items); }
+  void make_whole(ItemReader& brief, ItemWriter& whole) override { learning().make_whole(brief, whole); }
+  std::optional<Duration> replay_time() const override { return learning().replay_time(); }
+  bool has_slices() const override { return learning().has_slices(); }
+  bool takes_shortcuts() const override { return learning().takes_shortcuts(); }
+  bool acts_on(SourceId source, Slices needed) const override { return learning().acts_on(source, needed); }
+  std::vector<std::uint64_t> slice_bytes() override { return learning().slice_bytes(); }
+  void save_slices(Slices slices, ItemWriter& items) override { learning().save_slices(slices, items); }
+  /// The present engine's.
+  Replayer& learning() const;
+
   sim::Model& model() { return job_.model; }
   sim::Engine& engine() { return balanced_.engine(); }
 
@@ -56,6 +78,10 @@ class SteeredEngine final : public Simulation {
   void agree_on_build();
   /// Gives the model the edits that the state of that step includes.
   void go_to(Step step);
+  /// The same for a checkpoint, whose totals must fit the log.
+  void go_to_saved(Step step, const ItemReader& totals);
+  /// For both kinds of checkpoint.
+  void before_saving();
   Order next_order();
   void aim_at(const Order& order);
   void carry_out(const Order& order);
@@ -94,6 +120,7 @@ class SteeredEngine final : public Simulation {
   Step step_ = 0;                       // of the neurons
   Step passed_ = 0;                     // of the synapses
   std::vector<Spike> held_;
+  std::vector<Spike> fired_;  // in this interval
   sim::Advance goal_;
   Step events_after_ = max_step;
   Step final_step_ = max_step;
@@ -104,7 +131,8 @@ class SteeredEngine final : public Simulation {
   std::optional<std::pair<Step, Digest>> saved_history_;  // of this epoch's last save
   bool has_widest_sums_ = false;
   bool has_begun_ = false;
-  bool has_late_events_ = false;  // of steps whose other events were sent
+  bool has_changed_learning_ = false;  // since the last whole save, or go_to()
+  bool has_late_events_ = false;       // of steps whose other events were sent
   TimePoint next_look_;
 };
 

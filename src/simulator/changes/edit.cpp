@@ -168,6 +168,21 @@ Edit::Edit(const Model& unedited, ByteView text)
 
 Edit::~Edit() = default;
 
+// These only change which spikes are fired or recorded. A kind of section that is not listed counts as
+// harmful.
+bool Edit::leaves_learning() const {
+  const auto has_only_harmless = [](const toml::table& sections) {
+    static const std::set<std::string_view> harmless = {
+        "order", "stimulus", "ending", "variants", "recorder", "population", "values", "state", "restart"};
+    for (const auto& [kind, given] : sections) {
+      if (!harmless.contains(kind.str())) return false;
+    }
+    return true;
+  };
+  return has_only_harmless(sections_->root) && !needs_build() && !renewal_.synapse_types &&
+         !renewal_.tau_minus;
+}
+
 void Edit::read_network(const Model& model) {
   const Table& table = sections_->table;
   Model& network = sections_->network.emplace(model);

@@ -28,6 +28,8 @@ class Edit {
   const std::vector<std::size_t>& reweighted() const { return reweighted_; }
   /// Whether the synapses must be built anew, since they, their weights or the grid of their sums differ.
   bool needs_build() const { return rewires_ || changes_grid_ || !reweighted_.empty(); }
+  /// Whether learned weights follow from the spikes just as before, so that a replay may pass over the edit.
+  bool leaves_learning() const;
 
   /// Once, for the model that it was made for. Unless it needs a build, the projections and the addresses of
   /// the synapse types stay.

@@ -639,7 +639,7 @@ bool Engine::take_portion(std::vector<Sample>& into) { return impl_->take_portio
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
-Replayer* Engine::replayer() { return impl_->learns() ? impl_.get() : nullptr; }
+Replayer* Engine::learning() const { return impl_->learns() ? impl_.get() : nullptr; }
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
 const Vitals* Engine::take_vitals() { return impl_->take_vitals(); }
 EngineStats Engine::stats() const { return impl_->stats(); }

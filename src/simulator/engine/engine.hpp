@@ -105,7 +105,9 @@ class Engine final : public PortionedSimulation {
   void close() override;
   Totals totals() const override;
   std::uint64_t state_bytes() const override;
-  Replayer* replayer() override;
+  Replayer* replayer() override { return learning(); }
+  /// Null unless some type learns.
+  Replayer* learning() const;
 
   /// This process's term of the digest of all learned weights. None unless the engine has the state of
   /// `step`.

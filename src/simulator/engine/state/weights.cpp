@@ -30,8 +30,8 @@ using Marks = std::vector<std::vector<bool>>;
 /// checkpoint, it replays them from there.
 class StoredWeights {
  public:
-  StoredWeights(const Model& model, Disk& disk, const Path& folder, SynapseType type)
-      : model_(model), type_(type), checkpoint_(open_checkpoint(disk, folder)) {
+  StoredWeights(const Model& model, StoredCheckpoint checkpoint, SynapseType type)
+      : model_(model), type_(type), checkpoint_(std::move(checkpoint)) {
     if (!checkpoint_.past) stages_.push_back({{step(), step(), checkpoint_.items.get(), {}}});
     for (const Past* past = checkpoint_.past.get(); past != nullptr; past = past->next) {
       Stage& stage = stages_.emplace_back(Stage{*past});
@@ -48,7 +48,6 @@ class StoredWeights {
     if (BranchItems::are_needed(model_, step())) origin_.emplace(model_, is_target, std::vector<Volley>());
   }
 
-  const StoredCheckpoint& checkpoint() const { return checkpoint_; }
   Step step() const { return checkpoint_.step; }
 
   /// `lists` come with their first weights, and the marked ones get their present ones. Several threads may
@@ -244,7 +243,10 @@ class WeightReader::Impl {
       if (is_target_[target] && is_chosen(choice_.targets, target)) targets_.push_back(target);
     }
     if (!needs_checkpoint(model, choice_.type)) return;
-    options_.check(stored_.emplace(model, disk, folder, choice_.type).checkpoint());
+    StoredCheckpoint saved = open_checkpoint(disk, folder);
+    options_.check(saved);
+    const Model& learning = options_.model_of ? options_.model_of(saved.step) : model;
+    stored_.emplace(learning, std::move(saved), choice_.type);
   }
 
   const Model& model() const { return model_; }

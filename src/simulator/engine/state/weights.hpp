@@ -27,6 +27,9 @@ class WeightReader {
     /// Edge files and fixed_outdegree cannot be drawn by target. Beyond so many such synapses, it goes
     /// through them again for each part of the targets.
     double most_kept = 1 << 27;
+    /// For a model that changes on its way: the one that the checkpoint of that step was saved with. It has
+    /// the same connections, and outlives the reader.
+    std::function<const Model&(Step)> model_of = {};
   };
 
   /// Keeps `model` and `disk` by reference.
