@@ -140,3 +140,42 @@ def test_a_step_needs_a_secret_and_one_task_on_each_node(tmp_path, monkeypatch):
     assert "needs --secret-file" in run_text("", folder=tmp_path).stderr
     monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "4")
     assert "--ntasks-per-node=1" in run_text("", folder=tmp_path).stderr
+
+
+LEARNING = """
+import os, sys, time, nest
+sys.path.insert(0, {folder!r})
+from sliced_scripts import Script
+def between(turn):
+    if os.environ.get("SLURM_JOB_ID") == str(turn):
+        open(f"due-{{turn}}", "x").close()
+        while True:
+            time.sleep(0.1)
+print(Script(nest, 3).play(9, {{4: "set_weights"}}, between))
+"""
+# At its limit, Slurm signals all processes of a job. Here they are those that have its number.
+JOBS = """
+cp learning.py script.py
+both() {
+  for nth in 1 0; do task $1 $nth --out kept --checkpoint-every 8 --weights-every 5checkpoints & done
+}
+of_job() { grep -lsxz "SLURM_JOB_ID=$1" /proc/[0-9]*/environ | cut -d/ -f3; }
+for job in 3 6; do
+  both $job
+  until [ -e due-$job ]; do kill -0 $!; sleep 0.1; done
+  kill -ENDING $(of_job $job) || true
+  while [ "$(of_job $job)" ]; do sleep 0.1; done
+done
+both 99; wait $!; wait
+"""
+
+
+@pytest.mark.parametrize("ending", ["TERM", "KILL"])
+def test_a_script_goes_on_in_the_job_after_a_time_limit(ending, tmp_path, monkeypatch):
+    text = LEARNING.format(folder=str(Path(__file__).parent))
+    (tmp_path / "learning.py").write_text(text)
+    printed = in_private_network(tmp_path, JOBS.replace("ENDING", ending)).stdout
+    [run] = (tmp_path / "kept").glob("run-*")
+    assert spikemux.Run(run).report()["first_step"] > 0
+    monkeypatch.delenv("SLURM_STEP_NUM_TASKS")
+    assert printed == run_text(text, "--threads", "1", folder=tmp_path).stdout
