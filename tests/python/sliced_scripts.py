@@ -102,6 +102,9 @@ class Script:
         key, value = next(iter(RULES[self.rule_of[name]].items()))
         change = {key: value * self.draw.uniform(0.1, 2)}
         if self.rule_of[name].endswith(("hom", "dopamine_synapse")):
+            # A dopamine type takes new values only at the end of a slice.
+            steps, of_slice = round(10 * self.nest.biological_time), round(10 * self.delay)
+            self.nest.Simulate((of_slice - steps % of_slice) / 10)
             self.nest.SetDefaults(name, change)
         else:
             self.nest.GetConnections(synapse_model=name).set(change)

@@ -143,10 +143,10 @@ nest.Simulate(10.0)
 
 def test_weights_go_by_the_rules_of_their_checkpoint(start):
     """A run that recomputes lost steps has a record beyond its checkpoint, and beyond the change."""
-    _, run = start(HEAD + UNCHANGED.format(20_000) + CHANGED, "longer", *SAVING[2:])
+    _, run = start(HEAD + UNCHANGED.format(20_100) + CHANGED, "longer", *SAVING[2:])
     shutil.rmtree(run / "checkpoints")
     status = spikemux.Run(run).status
-    with subprocess.Popen([program_path(), "resume", run, "--duration", "20020", *SAVING[:2]]) as command:
+    with subprocess.Popen([program_path(), "resume", run, "--duration", "20120", *SAVING[:2]]) as command:
         wait_until(lambda: 1000 < status().last_saved_step < 200_000)
         command.terminate()
     _, shorter = start(HEAD + UNCHANGED.format(status().last_saved_step / 10), "shorter")
