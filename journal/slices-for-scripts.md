@@ -48,7 +48,7 @@ The log of spikes goes by the placement of step 0, so a `Create` of neurons ends
 ## How it was tested
 
 `tests/python/test_nest_slices.py` has seeded closed loops with six rules. They lose ranks, are ended and started again on other layouts, and must equal a run with whole checkpoints and the reference. So must their `weights`, a branch and a `resume`.
-About 100 seeds passed. The fault simulation's seeds from 1,100,000,000 on change what is learned from outside, and 1,500 of them passed.
+About 65 seeds passed, and so did the earlier tests of live and rewiring scripts with slices forced on. The fault simulation's seeds from 1,100,000,000 on change what is learned from outside, and 1,500 of them passed.
 
 ## What is left
 
