@@ -57,7 +57,7 @@ The first disk is refilled by the collector, with 16 MB after each collection an
 ## Results
 
 `bench/record/old_record.py` ran eight launchers on 16 cores, with their folders in memory, and both programs at the same time. These are single runs on a machine with a load above 100, so trust the bytes more than the times.
-Each program kept its digest through all faults, and both gave the same number of spikes. A spike takes one byte. 1e10 spikes were not run, for lack of room and time.
+Each program kept its digest through all faults, and both gave the same number of spikes. A spike takes one byte.
 
 | | 0.8.2, 1e7 | 0.8.2, 1e9 | Now, 1e7 | Now, 1e9 |
 | --- | ---: | ---: | ---: | ---: |
@@ -85,9 +85,37 @@ The fault simulation has seeds with a tiny head and tiny stripes. Its reader had
 For the same reason, those seeds lose no further disk once one has been damaged: one seed in 9,000 lost the second copy before any round had found the first one's bad sector. That is the price of this design on two or three disks.
 Another seed found that a former keeper removed its outdated head under a reader, once it held stripes. It now leaves that alone.
 
+## 1e10 spikes, and 43,000 files
+
+The same benchmark ran on four cores of a machine with a load near 100, once for each column. At 1e10 spikes it took 34 GB of memory as scratch, and the digest held through all faults.
+That record has about as many bytes in a file as the target's. For the target's number of files, `--files` cut a smaller one into single steps: the first disk had 42,201 files, and each other about 12,000. Tests shared the cores during that column.
+
+| | 1e7 | 1e10 | 1.5e9, in 42,201 files |
+| --- | ---: | ---: | ---: |
+| A killed rank, s | 0.17 | 0.28 | 1.84 |
+| Again, s | 0.14 | 0.34 | 1.84 |
+| A stop, s | 0.05 | 0.11 | 0.49 |
+| A `resume`, s | 0.21 | 0.53 | 2.81 |
+| MB that all machines read for the `resume`, and the most for one | 46, 12 | 256, 43 | 199, 26 |
+| The fifth disk lost, s | 0.35 | 5.9 | 4.6 |
+| MB copied, and the most to one disk | 10 | 2,980, 850 | 432, 138 |
+| The first disk lost, s | | 6.8 | 3.6 |
+| MB copied before the run goes on, and the most to one disk | 10 | 3,120, 953 | 382, 114 |
+| The finish after that, with the first disk's refill, s | | 44 | 52 |
+| 10 ms of the record, s | 0.04 | 0.05 | 0.46 |
+| One neuron, s | 0.05 | 10.0 | 3.0 |
+| All spikes, in binary, s | 0.08 | 47 | 6.7 |
+
+The bytes no longer count: at 1e10 spikes, a recovery is within 0.4 s of one at 1e7. It reads 0.8% of the 30.6 GB on the disks, which is 2.5% of one copy. A full read takes 4.6 ns a spike, as it did at 1e9.
+The lost disk's 2,980 MB were all that it had held. Five disks sent them and five took them, so the work is not even.
+
+**The files still count.** Later runs on the folders of the last column, with 22,000 and 14,000 files each after the lost disks, took 2.4 to 3.6 s for a kill and 3.6 to 4.4 s for a `resume`.
+All eight machines together spent about 3 CPU seconds on names in each. By its share of the names, a first machine with 43,000 files and a core of its own would need about 1 s. That was not measured.
+A listing no longer makes a path of each name, and names are parsed with less work. That took a `resume` of one process with 90,000 files from 3.2 to 2.2 CPU seconds outside the kernel, and left the kernel's 3.3.
+
 ## What is left
 
-- **A recovery still lists the record's folder about 20 times.** That is all that grows with the age. Old segments in subfolders would end it, but need a new format, since 0.8.2 would take them for lost.
+- **A recovery still lists the record's folder about 16 times.** That is all that grows with the age. Old segments in subfolders would end it, but need a new format, since 0.8.2 would take them for lost.
 - A fall back to a checkpoint of an earlier epoch than the proven one still decodes all spikes, though on all cores. The record's digest in the mark would end that.
 - Exports format their output on one thread.
 - A branch reads its origin's record on one thread, and copies it before it simulates.

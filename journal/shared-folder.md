@@ -52,6 +52,48 @@ The two programs gave the same digests on 32 ranks. On 256, 0.8.2 had not finish
 
 The resume of 256 ranks misses the 3 s there, but 5.5 s of it pass without any delay.
 
+## The calls that a resume waits for
+
+All wait for the first launcher to enter, and then for the first rank. `shared_folder.py --only-resume` counts the calls of the busiest thread of each, which a busy machine hardly changes.
+A trace with a stack for each call showed where they came from, with 16 links. The savings are counted from that trace and the code.
+
+| Change | Calls in a row that it spares |
+| --- | ---: |
+| The launcher's search for links takes each name's kind from the listing, and threads share a level's folders | About 150 |
+| All links are surveyed at once, and eight threads list and sync their folders. That also turns two collectives for each link into two in all. | About 115 |
+| The threads also look for unfinished files | About 60 |
+| A link that every rank has at hand is not opened a second time to find that nothing must be sent. That spares a further collective for each. | 32 |
+
+| Ranks | Before: all calls | A launcher's in a row | A rank's | Seconds | Now: all calls | A launcher's | A rank's | Seconds |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 16 | 9,415 | 415 | 635 | 2.40 | 8,674 | 253 | 431 | 1.94 |
+| 64 | 35,412 | 414 | 635 | 3.35 | 32,226 | 257 | 431 | 3.11 |
+| 256 | 133,314 | 409 | 635 | 20.9 | 122,687 | 285 | 431 | 18.7 |
+
+So the delay of 1 ms costs about 0.7 s in place of 1.05 s, at any number of ranks. The seconds are single runs on four cores, of a machine with a load near 100, and say little about the 3 s.
+0.8.2 took 5.46 s with 16 ranks. Its launchers enter one after the other, which the counts in a row do not show.
+
+With all ranks on one machine, the cores are the limit. A resume of 96 ranks, with one save and the end, took 0.3 CPU seconds a rank under `perf`: half in the kernel, for sockets and switches, and no function of the program above 2%.
+
+| Other way | Why not |
+| --- | --- |
+| Each link is listed by another rank | It needs no threads, but another machine's NFS client may remember a folder as missing. |
+| Threads read the links' headers too | It would spare 56 calls, but hold eight indexes at once. |
+
+## A lost node of a job
+
+`bench/record/lost_node.py --spikes 3e9 --files 43000` ran `job.sh` on the tests' stand-in for `srun`, with 1 ms for each call. Four tasks shared four cores with other work, and the folder was in memory.
+The record had 3.06e9 spikes in 44,929 files and as many copies. One process had written it, since 1e10 spikes would have taken half an hour there. 5e7 synapses learned for 100 s before each loss.
+
+| Seconds after the task froze | The node is left out | The run goes on | It has saved beyond the step that it had |
+| --- | ---: | ---: | ---: |
+| A spare takes the place of the second node | 32.8 | 51.3 | 63.1 |
+| Three nodes go on without the first | 32.9 | 54.9 | 66.1 |
+| The same two, with 1e7 spikes and 2e6 synapses | 32.7, 32.5 | 34.0, 34.4 | 43.4, 43.9 |
+
+That is within the 120 s, so nothing was changed for it. Three things flatter it. The frozen task's locks end with its step, while a file server may keep a dead node's for minutes.
+A listing counts as two calls however long it is. And both losses came just after a save, with about 2 s of work unsaved.
+
 ## The bytes and calls of an hour
 
 `--recover-within` scales all periods: the shortest between saves, the most that is unsaved, and the cycle of the slices. The report counts the calls of the ranks' disks and of their checks.
@@ -59,6 +101,6 @@ The resume of 256 ranks misses the 3 s there, but 5.5 s of it pass without any d
 
 ## What is left
 
-- The first to enter lists every state's folder for links, and the leader lists each again for the survey. That is about 25 calls in a row for each link, whatever the number of ranks.
+- Of the first rank's 431 calls in a row, 112 are for the 16 newest segments and 64 for the links' headers.
 - Every member lists `status/`, so the names that are listed grow with the square. The requests do so only beyond a thousand or so names.
-- A lost node under `job.sh` with a large record was not timed.
+- No lost node was timed under a real Slurm, or on a real file server.
