@@ -122,6 +122,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [scripts-that-go-on](scripts-that-go-on.md) | A script that is started again gets its earlier answers from the kept run, and then goes on live. | |
 | [cheap-calls](cheap-calls.md) | Loops over single connections, neurons and recorders do not pay for all of them in each call. | |
 | [single-weights](single-weights.md) | One static weight is set in place and stored as a patch, and the events in `answers.log` are packed. | |
+| [many-rates](many-rates.md) | Three small changes did not speed up new rates for hundreds of generators. That needs a bank as one stimulus in the engine. | |
 | [rewiring](rewiring.md) | An edit adds neurons and projections and removes pairs, and the rows are built again from memory. | |
 | [log-copies](log-copies.md) | Only checked bytes of a script's log are copied, and a checkpoint knows its changes. | |
 | [calls-that-happen-wholly](calls-that-happen-wholly.md) | A script's `Simulate` happens wholly or not at all. | |
