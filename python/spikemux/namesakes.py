@@ -1,6 +1,7 @@
 """Gives a script its own modules, and this package Python's modules of the same names.
 
-A spawned worker loads this before the script's folder is hidden, so it imports only what Python's start does.
+A spawned worker runs this by its path before the script's folder is hidden, so it imports only what Python's
+start does.
 """
 
 import os
@@ -35,15 +36,15 @@ def hidden_in_worker() -> Iterator[None]:
     In a worker, the script's folder is on the path already, and the script may have imported from it.
     """
     folder, path = os.environ.get(SCRIPT_FOLDER, ""), sys.path[:]
-    is_on_path = any(os.path.realpath(each) == folder for each in path)
-    if not is_on_path or not any(_is_in(folder, name) for name in sys.stdlib_module_names):
+    if not any(os.path.realpath(each) == folder for each in path):
         yield
         return
     own = forget_namesakes(folder, sys.stdlib_module_names)
     sys.path.sort(key=lambda each: os.path.realpath(each) == folder)
     try:
         yield
-        import_module("spikemux.nest.provision")  # Later it would get second copies of Python's modules.
+        if any(_is_in(folder, name) for name in sys.stdlib_module_names):
+            import_module("spikemux.nest.provision")  # Later it would get second copies of Python's modules.
     finally:
         sys.path[:] = path
         forget_namesakes(folder, sys.stdlib_module_names)

@@ -213,6 +213,29 @@ if __name__ == "__main__":
     assert result.stdout == "0\n", result.stderr
 
 
+@pytest.mark.parametrize("namesake", ["numpy", "spikemux"])
+@pytest.mark.parametrize("target", ["create", "nest.Create"])
+def test_a_worker_gets_nest_beside_a_namesake_of_a_package(namesake, target, tmp_path):
+    script = tmp_path / "study/script.py"
+    script.parent.mkdir()
+    script.with_stem(namesake).write_text("SIZES = [1, 2]")
+    script.write_text(f"""
+import multiprocessing, subprocess, sys
+def create(model):
+    import nest
+    nest.Create(model)
+if __name__ == "__main__":
+    import nest
+    worker = multiprocessing.get_context("spawn").Process(target={target}, args=["iaf_psc_exp"])
+    worker.start()
+    worker.join()
+    as_other_pools = "import sys; sys.path[:] = sys.argv[1:]; import nest"
+    print(worker.exitcode, subprocess.call([sys.executable, "-c", as_other_pools, *sys.path]))
+""")
+    result = python("-m", "spikemux.nest", script, folder=tmp_path)
+    assert result.stdout == "0 0\n", result.stderr
+
+
 def test_a_script_beside_the_package_is_not_taken_for_a_part_of_it(tmp_path):
     shutil.copytree(Path(spikemux.__file__).parent, tmp_path / "spikemux")
     script = tmp_path / "spikemux_study.py"

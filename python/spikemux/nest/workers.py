@@ -12,12 +12,13 @@ from pathlib import Path
 from typing import Any
 
 ON_PATH = str(Path(__file__).with_name("on_path"))
+PLACES = {"nest": ON_PATH, "spikemux": str(Path(__file__).parents[2])}
 PRELUDE = f"__import__('runpy').run_path({__file__!a}, run_name='__worker__'); "
 
 
 class _Finder:
     def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
-        return PathFinder.find_spec(name, [ON_PATH]) if name == "nest" else None
+        return PathFinder.find_spec(name, [PLACES[name]]) if name in PLACES else None
 
 
 def is_nest_ours() -> bool:
