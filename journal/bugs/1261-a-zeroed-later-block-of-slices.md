@@ -1,6 +1,6 @@
 # Bug 1261: a zeroed later block of the folder `slices` stops every resume
 
-**Mended for the program, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
+**Mended for most of the program's runs, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
 
 **How it shows.** On one of three ext4 disks, `checkpoints/slices` has grown beyond one block, and a later block is zeroed. Each `resume` exits with status 3, "cannot create" and "Structure needs cleaning". No saved step is lost.
 

@@ -1,6 +1,6 @@
 # Bug 1262: a broken inode at the top of a run's folder stops every resume
 
-**Mended for the program, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
+**Mended for most of the program's runs, and open for the library.** Found in 0.8.2's tests by a model that had not written the code, beside [1141](1141-a-broken-folder-of-all-slices.md).
 
 **How it shows.** On one of three ext4 disks, the inode of `run.json`, `checkpoints`, `record` or `model` is broken. Each `resume` exits with status 3, "cannot examine" and "Structure needs cleaning", though the other disks have everything. No saved step is lost.
 
@@ -22,5 +22,6 @@ Asking the other ranks whether their folder is intact was rejected: a cache of N
 **What remains open.** The library does not rename its application's folder. It holds no lock on that, so a process that wakes late could take the folder from its successor, and the application may be using other files there.
 A folder that is a mount point, holds the working folder, or lies in one that the user may not
 write to cannot be renamed. There the user empties or replaces the folder, and resumes.
+The same holds for a folder that lacks the sign which the command looks for: an MPI job's after `--hosts` or after a job of an earlier release, and that of `--hosts` after only MPI jobs.
 
-**Tests.** `tests/cli/disks/test_broken_folders.py`. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.
+**Tests.** `tests/cli/disks/test_broken_folders.py`, with expected failures for a working folder and for one without the sign. For the library, `DamagedFolder.OfAllCheckpointsOnOneOfThreeDisksStopsNoRun` is an expected failure.

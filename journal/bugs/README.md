@@ -17,9 +17,9 @@ Older files say *host* both for a machine and for an application of the library.
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
 | [Not yet sorted](#not-yet-sorted) | 0 | 6 |
-| [PyNEST scripts](#pynest-scripts) | 0 | 241 |
+| [PyNEST scripts](#pynest-scripts) | 0 | 242 |
 | [Reading results](#reading-results) | 1 | 48 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 123 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
 | [Starting and failing machines](#starting-and-failing-machines) | 2 | 109 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -727,6 +727,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2084](2084-a-default-froze-generators.md) a default froze generators
 - [2160](2160-another-types-change-shifted-dopamine-weights.md) a change to another synapse type shifted dopamine weights
 - [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) a set dopamine weight shifts the others of its type
+- [2460](2460-a-worker-meets-a-namesake-of-a-package.md) a worker fails beside a script's `numpy.py` or `spikemux.py`
 
 ## Reading results
 
@@ -782,6 +783,8 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Replaced machines and backups
 
+- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
+- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -882,7 +885,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
 - [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
-- [1384](1384-a-refused-start-lengthens-a-log.md) a refused start lengthens a log of changes
 - [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
 - [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
 - [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
@@ -890,7 +892,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
 - [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
 - [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
-- [1409](1409-a-copy-displaces-a-waiting-run.md) a copy takes over a run whose first machine is paused
 - [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
 - [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
 - [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run

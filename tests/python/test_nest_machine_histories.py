@@ -1,9 +1,11 @@
 """Machines that have taken a kept run on in different ways are never joined."""
 
+import contextlib
 import shutil
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from live_scripts import assert_equals_reference
 from machine_trials import resume
 from script_machines import EVICTING, NETWORK, Machines, wait_until
@@ -112,19 +114,40 @@ def test_the_witness_tells_two_histories_of_the_same_steps_apart(tmp_path):
     assert_equals_reference(runs[0], "--duration", "140")
 
 
+@contextlib.contextmanager
+def other_history_in_the_middle(machines, folder):
+    """For a while, the second machine has a folder that has gone on in another way. The last is behind."""
+    runs = evict_the_last(machines, False)
+    other = shutil.copytree(runs[2], folder / "other")
+    spikemux.resume(other, hosts="localhost", processes=1, duration=60, accept_lost_steps=True)
+    assert [each.returncode for each in resume(machines, [0, 1], 120, LOST_STEPS)] == [0, 0]
+    aside = runs[1].rename(folder / "aside")
+    other.rename(runs[1])
+    yield
+    shutil.rmtree(runs[1])
+    aside.rename(runs[1])
+
+
 def test_a_refused_start_leaves_no_changes_of_the_other_history(tmp_path):
     with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
-        runs = evict_the_last(machines, False)
-        other = shutil.copytree(runs[2], tmp_path / "other")
-        spikemux.resume(other, hosts="localhost", processes=1, duration=60, accept_lost_steps=True)
-        assert [each.returncode for each in resume(machines, [0, 1], 120, LOST_STEPS)] == [0, 0]
-        aside = runs[1].rename(tmp_path / "aside")
-        other.rename(runs[1])
-        for refusal in resume(machines, [1, 2], 140):
-            assert refusal.returncode == 2 and LOST_STEPS in refusal.stderr
-        shutil.rmtree(runs[1])
-        aside.rename(runs[1])
+        with other_history_in_the_middle(machines, tmp_path):
+            for refusal in resume(machines, [1, 2], 140):
+                assert refusal.returncode == 2 and LOST_STEPS in refusal.stderr
         assert [each.returncode for each in resume(machines, [0, 1, 2], 140)] == [0] * 3
+
+
+@open_bug(1384, "only a refusal cuts the log back")
+def test_nor_does_a_start_that_fails_before_the_witness_has_answered(tmp_path):
+    with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
+        with other_history_in_the_middle(machines, tmp_path):
+            (head,) = tmp_path.glob("spikemux-witness-*/*")
+            hidden = head.rename(head.with_name("hidden"))
+            failures = resume(machines, [1, 2], 140, "--progress-timeout", "8")
+            assert [each.returncode for each in failures] == [3, 3]
+            hidden.rename(head)
+        ends = resume(machines, [0, 1, 2], 140)
+        demand("differs from the log with which the run has gone on" not in ends[0].stderr)
+        assert [each.returncode for each in ends] == [0] * 3
 
 
 @pytest.mark.parametrize("options", [(), ("--out", "kept")])

@@ -5,6 +5,7 @@ import errno
 import pytest
 from cluster import Cluster
 from gates import needs_gates
+from known_bugs import demand, open_bug
 from lab import MOCKS, MODEL
 from mpi import needs_mpi, on_nodes
 
@@ -99,3 +100,25 @@ def test_a_folder_that_has_become_a_jobs_only_one_is_never_set_aside(lab, monkey
     corrupt(lab, monkeypatch, "name", "a/run", "checkpoints")
     assert job(lab, "resume", "run", "--duration", 120, nodes="aa") == 3
     assert not [*lab.path.glob("*/run.broken-*")]
+
+
+@needs_mpi
+@open_bug(1262, "a job sets a folder aside only after an earlier job has marked it")
+def test_a_jobs_node_sets_aside_a_folder_that_no_job_has_had(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    cluster.folders = [f"{node}/run" for node in "abc"]
+    cluster.run_until(60, "--threads", 1)
+    corrupt(lab, monkeypatch, "name", "b/run", "checkpoints")
+    status = job(lab, "resume", "run", "--duration", 90)
+    assert status == 0 or "Structure needs cleaning" in lab.commands[-1].log
+    demand(status == 0)
+
+
+@needs_mpi
+@open_bug(1262, "a folder that cannot be renamed is not set aside")
+def test_a_broken_working_folder_stops_no_job(lab, monkeypatch):
+    assert job(lab, "run", MODEL, "--out", "run", "--duration", 60, "--witness", lab.path) == 0
+    corrupt(lab, monkeypatch, "name", "b/run", "checkpoints")
+    resumed = on_nodes(lab, "abbc", "resume", ".", "--duration", 90, workplace="$NODE/run")
+    assert resumed.end() == 0 or "Structure needs cleaning" in resumed.log
+    demand(resumed.end() == 0)

@@ -11,7 +11,8 @@ import pytest
 from cluster import Cluster, kill_all, signal_all, with_shorter_list
 from earlier import DATA, files_of
 from gates import Gates, needs_gates
-from lab import ENDLESS, MODEL, until
+from known_bugs import demand, open_bug
+from lab import ENDLESS, MODEL, send, until
 from witnesses import (
     LOST_STEPS,
     MISSING_DISKS,
@@ -205,17 +206,24 @@ def test_resuming_a_copy_does_not_displace_a_live_run(lab):
     cluster.finish()
 
 
-@pytest.mark.parametrize("fault", ["paused", "down"])
-def test_nor_a_run_that_waits_for_its_first_machine(lab, fault):
-    cluster, copies = Cluster(lab, 2), Cluster(lab, 2)
-    runs = cluster.start_endless(2)
-    signal_all(runs[0], signal.SIGSTOP) if fault == "paused" else kill_all(runs[:1])
-    runs[1].when_waiting_for([0])
+def copies_of(cluster):
+    copies = Cluster(cluster.lab, len(cluster.all))
     copies.folders = [f"copy-{folder}" for folder in cluster.folders]
     for folder, copy in zip(cluster.folders, copies.folders, strict=True):
         # The waiting machine goes on replacing its status files.
-        shutil.copytree(lab.path / folder, lab.path / copy, ignore=shutil.ignore_patterns("status"))
-    assert "still going on in" in refusal(resume_all(copies, *lab.soon(*cluster.folders)))
+        shutil.copytree(
+            cluster.lab.path / folder, cluster.lab.path / copy, ignore=shutil.ignore_patterns("status")
+        )
+    return copies
+
+
+@pytest.mark.parametrize("fault", ["paused", "down"])
+def test_nor_a_run_that_waits_for_its_first_machine(lab, fault):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    signal_all(runs[0], signal.SIGSTOP) if fault == "paused" else kill_all(runs[:1])
+    runs[1].when_waiting_for([0])
+    assert "still going on in" in refusal(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
     if fault == "paused":
         signal_all(runs[0], signal.SIGCONT)
     else:
@@ -223,6 +231,20 @@ def test_nor_a_run_that_waits_for_its_first_machine(lab, fault):
     runs[1].when_saved_again()
     cluster.stop(runs)
     cluster.finish()
+
+
+@open_bug(1409, "a process that was restarted during the wait does not renew the record")
+def test_nor_one_whose_waiting_process_has_been_restarted(lab):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    kill_all(runs[:1])
+    runs[1].when_waiting_for([0])
+    killed = runs[1].children()
+    send(killed, signal.SIGKILL)
+    until(lambda: {*runs[1].children()} - {*killed}, "a restart")
+    statuses = ends(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
+    assert statuses in ([0, 0], [2, 2])
+    demand(statuses == [2, 2], "the copy went on")
 
 
 @pytest.mark.parametrize("machines", [1, 2])
