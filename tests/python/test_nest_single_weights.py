@@ -110,6 +110,18 @@ def test_a_kill_loses_none_in_a_loop_of_any_length(wiring, before, end, tmp_path
     assert np.array_equal(weights, plain.weights("static_synapse")) and 120 < weights["weight"].max() < 122
 
 
+@pytest.mark.parametrize("kind", [int, np.int64, np.float32])
+def test_nor_any_that_is_another_kind_of_number(kind, tmp_path):
+    def script():
+        found, _ = network("drawn")
+        for turn in range(150):
+            found[turn % 11].weight = kind(100 + turn)
+        die()
+
+    run = spikemux.resume(run_killed(script, tmp_path), duration=20, threads=1, progress=False)
+    assert sorted(run.weights("static_synapse")["weight"])[-11:] == list(range(239, 250))
+
+
 def play_learned(model, sign, seed):
     nest.ResetKernel()
     draw, seen = random.Random(seed), []

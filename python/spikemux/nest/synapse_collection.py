@@ -38,6 +38,7 @@ from .status import Status, refusal
 
 MOST_PRINTED = 34
 MOST_READ_AHEAD = 1 << 16
+PLAIN_NUMBERS = (float, np.float64, int, np.int64, np.float32)
 
 
 class Asked:
@@ -377,7 +378,8 @@ class SynapseCollection:
                 self._set_given(given)
 
         weight: Any = given.get("weight") if type(given) is dict and len(given) == 1 else None
-        if type(weight) in (float, np.float64) and self._chosen is not None and len(self._chosen) == 1:
+        is_plain = type(weight) in PLAIN_NUMBERS and abs(weight) < 1e18  # A larger int may be refused.
+        if is_plain and self._chosen is not None and len(self._chosen) == 1:
             self._found.set_one(self._chosen.item(), float(weight), general_way)
         else:
             general_way()
