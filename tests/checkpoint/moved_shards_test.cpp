@@ -82,7 +82,8 @@ TEST_P(MovedSlices, AreFetchedForManyLinksAtOnceAndBesideTheReplay) {
   const auto await = [](std::promise<void>& news) {
     EXPECT_EQ(news.get_future().wait_for(20s), std::future_status::ready);
   };
-  before_disk = [&](std::string_view operation, const Path& path) {
+  before_disk = [&, note = before_disk](std::string_view operation, const Path& path) {
+    note(operation, path);
     if (operation != "create" || !is_scratch(path)) return;
     if (++created == 5) await(first_replayed);
     if (created == 16) all_fetched.set_value();
@@ -94,6 +95,7 @@ TEST_P(MovedSlices, AreFetchedForManyLinksAtOnceAndBesideTheReplay) {
   };
   finish(4, 4, 500);
   EXPECT_EQ(removed, 16);
+  EXPECT_THAT(scratch_files, testing::Each("0"));
 }
 
 }  // namespace
