@@ -73,3 +73,8 @@ Many launchers on one machine cannot tell: the network needs 1.3 TB of memory, a
 
 All 64 remaining machines exited with 0. **Both runs gave the same digests of record and weights.** The run was only 90 s old, so its replay was shorter, and its slices fewer, than in a long one.
 [The time table](where-the-time-goes.md#the-third-table-small-brief-checkpoints) has the undisturbed run.
+
+## Three runs of each
+
+The figures above are single runs, and their digests were not compared. Do they hold three times, with an undisturbed run's digests, now that shards are [fetched beside the replay](fetching-beside-the-replay.md) and [nothing is calibrated](bugs/README.md)?
+And does `--recover-within 100` reach the 90 s?
