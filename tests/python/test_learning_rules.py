@@ -255,8 +255,12 @@ def test_stored_runs_stay_valid(whole):
     assert (report["model_digest"], report["weights_digest"]) == ("506a872567a208dd", "87741ea85b7b9338")
 
 
-def test_the_reference_follows_a_script_whose_change_builds_the_rows_anew(tmp_path):
-    (tmp_path / "script.py").write_text("""
+# Within a slice, a dopamine rule takes only the values that it has.
+@pytest.mark.parametrize(("pause_ms", "baseline"), [(100.4, 0.0), (100.0, 0.5)])
+def test_the_reference_follows_a_script_whose_change_builds_the_rows_anew(tmp_path, pause_ms, baseline):
+    (tmp_path / "script.py").write_text(
+        f"pause_ms, baseline = {pause_ms}, {baseline}"
+        + """
 import nest
 cells = nest.Create("iaf_psc_exp", 4, {"I_e": [400.0, 500.0, 700.0, 1500.0]})
 nest.Connect(cells, transmitter := nest.Create("volume_transmitter"))
@@ -266,17 +270,18 @@ for model in "static_synapse", "stdp_nn_pre_centered_synapse", "stdp_triplet_syn
 nest.Connect(cells, nest.Create("spike_recorder"))
 nest.Normalize("stdp_triplet_synapse", 0.7, mean=30.0)
 nest.SetDefaults("rewarded", {"weight_recorder": nest.Create("weight_recorder")})
-nest.Simulate(100.4)
+nest.Simulate(pause_ms)
 assert abs(sum(nest.GetConnections(synapse_model="stdp_triplet_synapse").weight) - 16 * 30) < 1
 nest.Normalize("stdp_triplet_synapse", None)
 nest.Normalize("stdp_nn_pre_centered_synapse", 25.1, sum=50.0, method="shift")
 nest.GetConnections(cells[0], synapse_model="rewarded").weight = 7.1
 assert set(nest.GetConnections(cells[0], synapse_model="rewarded").weight) == {7.1}
-nest.SetDefaults("rewarded", {"b": 0.5})
+nest.SetDefaults("rewarded", {"b": baseline})
 cells.tau_minus_triplet = 20.0
 nest.GetConnections(synapse_model="static_synapse").weight = 40.0
 nest.Simulate(100)
-""")
+"""
+    )
     command = [sys.executable, "-m", "spikemux.nest", "--processes", "2", "--out", "kept", "script.py"]
     package = {"PYTHONPATH": str(Path(spikemux.__file__).parents[1])}
     subprocess.run(command, cwd=tmp_path, env=os.environ | package, check=True)
