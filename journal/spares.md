@@ -29,7 +29,7 @@ Since 0.10.0, a script's launchers wait and are taken in by the same code. Only 
 | What if a machine comes back that the run's list lacks? | It waits for the next run | A start needs its whole list, so the list cannot keep a place for a dead machine. Each machine that the list lacks takes one off `--spares`. |
 | How does an evicted machine's command end? | Its launcher has an exit status for that | The command used to stay until the end of the run, and held the port that its successor needs. |
 | Which save is the last, after which nobody is taken in? | The one after the script has released the run | The job's duration is only that of the first `Simulate`, so every later save passed for the last. |
-| Does a newcomer's log count? | Not before it is replaced | A script that goes on in a later job takes back the log's end. A spare still had that end, and the run was refused as two histories just when it needed the spare. |
+| Does a newcomer's log count? | Up to its last `Simulate`, like that of [any disk that has missed a job](bugs/2401-an-old-end-passes-for-another-history.md) | A script that goes on in a later job takes back the log's end. At first a newcomer's log was ignored, which did not help at a start, and left [its checkpoint](bugs/2400-a-spare-keeps-a-taken-back-checkpoint.md). |
 
 ## Not built
 

@@ -17,7 +17,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
 | [Not yet sorted](#not-yet-sorted) | 0 | 6 |
-| [PyNEST scripts](#pynest-scripts) | 0 | 243 |
+| [PyNEST scripts](#pynest-scripts) | 0 | 247 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
@@ -727,6 +727,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [2084](2084-a-default-froze-generators.md) a default froze generators
 - [2160](2160-another-types-change-shifted-dopamine-weights.md) a change to another synapse type shifted dopamine weights
 - [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) a set dopamine weight shifts the others of its type
+- [2400](2400-a-spare-keeps-a-taken-back-checkpoint.md) a spare kept a checkpoint that its script had taken back
+- [2401](2401-an-old-end-passes-for-another-history.md) a script's earlier end passed for another history
+- [2402](2402-a-returning-machine-ends-the-script.md) a mistake in a returning machine's command ended the script
+- [2403](2403-a-later-job-inherits-spares.md) a script's later job inherited the earlier one's spares
 - [2440](2440-a-kill-lost-a-loop-of-integer-weights.md) a kill lost a loop that gave single static weights an integer
 - [2460](2460-a-worker-meets-a-namesake-of-a-package.md) a worker fails beside a script's `numpy.py` or `spikemux.py`
 

@@ -110,6 +110,12 @@ class Machines(contextlib.ExitStack):
         self.commands[index] = self.enter_context(command)
         self.callback(self.lose, index)
 
+    def start_again(self, text, *options):
+        """A later job."""
+        (self._folder / "script.py").write_text(text)
+        for index in range(len(self.hosts)):
+            self.start(index, *options)
+
     def errors(self, index):
         return (self.folders[index] / "errors").read_text()
 

@@ -29,10 +29,10 @@ def working(machines, out, run=1):
     return spikemux.Run(folder).report()["layout"]["hosts"]
 
 
-def when_waiting(machines, index):
+def when_waiting(machines, index, *options):
     """Only with --progress does it say that it waits for a place in a run."""
     before = len(machines.errors(index))
-    machines.start(index)
+    machines.start(index, *options)
     wait_until(lambda: "which waits for" in machines.errors(index)[before:])
 
 
@@ -132,6 +132,39 @@ def test_a_script_that_goes_on_in_a_later_job_has_its_spare(first, tmp_path):
                     machines.lose(index)
         assert machines.ends() == [alone(text, tmp_path), KILLED, SERVED]
     assert working(machines, "kept") == 2 and "starts anew" not in machines.errors(0)
+
+
+def test_more_spares_in_a_later_job_keep_no_checkpoint_that_the_script_takes_back(tmp_path):
+    first = NETWORK + "trial()\ntrial()\n"
+    text = first + "trial(5)\nrest()\ntrial()\n"
+    with Machines(tmp_path, first, 3, *EVICTING, "--checkpoint-every", "50", "--out", "kept") as machines:
+        machines.ends()
+        machines.start_again(text, "--spares", "1")
+        with machines.resting():
+            machines.lose(1)
+        assert machines.ends() == [alone(text, tmp_path), KILLED, SERVED]
+    assert working(machines, "kept") == 2 and "starts anew" not in machines.errors(0)
+
+
+def test_a_later_job_without_spares_has_none(tmp_path):
+    first = NETWORK + "trial()\n"
+    with Machines(tmp_path, first, 3, "--out", "kept", late=range(3)) as machines:
+        machines.start_again(first, *SPARE)
+        machines.ends()
+        del machines.hosts[2], machines.commands[2]
+        machines.start_again(first + "trial()\n")
+        assert machines.ends() == [alone(first + "trial()\n", tmp_path), SERVED]
+
+
+def test_a_machine_that_comes_back_with_a_wrong_command_does_not_end_the_script(tmp_path):
+    text = RESTING + AGAIN + "rest()\n" + AGAIN
+    with Machines(tmp_path, text, 3, *EVICTING) as machines:
+        with machines.resting():
+            machines.lose(1)
+        with machines.resting():
+            when_waiting(machines, 1, "--out", "kept")
+        assert machines.ends() == [alone(text, tmp_path), FAILED, SERVED]
+        assert all("give --out on all machines" in machines.errors(index) for index in (0, 1))
 
 
 def test_useless_spares_are_refused(tmp_path):

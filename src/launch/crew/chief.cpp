@@ -93,6 +93,7 @@ class Chief {
     CrewReport report;
     std::optional<Duration> heard;
     unsigned failed_starts = 0;
+    bool was_taken_back = false;
     std::uint64_t told_of_end = 0;  ///< Which of the machine's processes was.
   };
 
@@ -138,6 +139,7 @@ class Chief {
     std::size_t processes = 0;
     for (const Machine machine : order_.machines) processes += layout_.ranks_on(machine).size();
     Packet options = options_for_only(order_.machines, count(), settings_);
+    options.emplace("spares", "0");  // A kept run remembers those of an earlier job.
     options["hosts"] = runs_list_.only(order_.machines).text();
     options["processes"] = processes;
     options["script_run"] = order_.run;
@@ -167,8 +169,13 @@ class Chief {
   void check_start() {
     const MachineSet failed = others([&](const Member& each) { return has_failed(each); });
     for (const Machine machine : failed) {
-      const CrewReport& report = members_[machine].report;
-      if (report.exit_status == exit_bad_input) throw InputError(last_words_of(machine));
+      if (members_[machine].report.exit_status != exit_bad_input) continue;
+      const std::string why = last_words_of(machine);
+      if (!members_[machine].was_taken_back || !may_leave_out({machine})) throw InputError(why);
+      // The script has done without it, so a mistake in its command must not end the script.
+      mention(why);
+      leave_out({machine});
+      throw Fault(why);
     }
     if (failed.empty()) {
       if (const MachineSet gone = lost(); may_leave_out(gone))
@@ -298,7 +305,10 @@ class Chief {
       return answers(each) && each.report.script == order_.script && each.report.waits_outside &&
              !each.report.is_leaving;
     });
-    for (const Machine machine : back) members_[machine].failed_starts = 0;
+    for (const Machine machine : back) {
+      members_[machine].failed_starts = 0;
+      members_[machine].was_taken_back = true;
+    }
     order_.machines = united(order_.machines, back);
   }
 

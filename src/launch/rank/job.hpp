@@ -37,7 +37,6 @@ struct Job {
   bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
   bool can_be_evicted = false;  ///< Enough others are left for that.
   std::vector<LeftOutMachine> evicted = {};
-  bool has_come_in = false;  ///< This machine has waited outside until this generation.
   Consent consent = {};
   WitnessOptions witness = {};  ///< Without `consent` and `memory`.
   std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.

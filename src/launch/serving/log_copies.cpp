@@ -33,6 +33,13 @@ std::optional<std::uint64_t> known_inode(const Path& file) try {
   return {};
 }
 
+sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
+  if (log.end.entries == 0) return log.end;
+  sim::KnownLog known(log.files, log.end);
+  while (known.place().last_step < log.end.last_step && known.next()) continue;
+  return known.place();
+}
+
 }  // namespace
 
 LogCopies::LogCopies(Communicator& communicator, const Path& folder,
@@ -68,15 +75,21 @@ sim::FoundLog LogCopies::settle(const Job& job) {
     forget_missing_names(file_.parent_path());
     remove_log_drafts(*disk_, file_.parent_path());
     inode_at_start_ = known_inode(file_);
-    if (!job.is_served || !job.has_come_in || was_updated_) own = sim::FoundLog(file_.parent_path());
+    own = sim::FoundLog(file_.parent_path());
     stored = stored_steps(*disk_, folder_);
   }
+  const auto most =
+      all_reduce(communicator_, Channel::main,
+                 {std::max(stored.saved, stored.recorded), own.end.last_step, stored.epoch}, Reduction::max);
+  reached_ = static_cast<Step>(most[0]);
+  if (const Step last = own.end.last_step; std::max(stored.saved, stored.recorded) <= last &&
+                                           last < std::min(most[0], most[1]) && stored.epoch < most[2])
+    own.end = after_last_simulate(own);
   const std::uint64_t longest = highest(own.end.bytes);
   own.require_no_more_than(longest);
   const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
   sim::LogPlace end = place_of(source, own.end);
   refuse_parted_logs(source, own);
-  reached_ = static_cast<Step>(highest(std::max(stored.saved, stored.recorded)));
   require_changes_until(reached_, folder_, manifest, end, job.is_served);
   if (manifest.script_end && end.entries < manifest.script_end->entries) {
     throw InputError(fmt::format(
@@ -196,7 +209,6 @@ sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
   pass_on(log != nullptr ? std::optional(log->read(from)) : std::nullopt, from.bytes, end.bytes, take);
   if (draft) draft->install();
   copied_ = end;
-  was_updated_ = true;
   return end;
 }
 

@@ -17,8 +17,8 @@ class LogCopies {
   /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there.
   /// Before it writes, it throws InputError if a machine's own is not the beginning of that, or if a machine
   /// has stored steps that it does not reach. Unless the script is there, the first rank also gets the
-  /// parting edit. If it is, the copy of a machine that has come in does not count before it is updated: it
-  /// may have an end that the script has taken back meanwhile.
+  /// parting edit. If the script has saved later steps without a machine, that one's copy counts only up to
+  /// its last Simulate, since a script that goes on in a later job takes back the rest.
   sim::FoundLog settle(const Job& job);
   /// The last step that any machine had saved or recorded at settle().
   Step reached() const { return reached_; }
@@ -52,7 +52,6 @@ class LogCopies {
   Path folder_;
   Path file_;
   Step reached_ = 0;
-  bool was_updated_ = false;
   sim::LogPlace copied_;  // in this epoch
   std::optional<std::uint64_t> inode_at_start_;
 };

@@ -4,6 +4,7 @@
 // is named by the place at which the script's part of it ends.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "launch/folder/files/manifest.hpp"
@@ -29,6 +30,12 @@ struct Course {
   ScriptEnd end() const { return is_released ? logged : stored.value_or(logged); }
   /// Whether it has saved a step that depends on where the script has ended.
   bool is_bound() const { return (is_released || stored) && reached > 0 && reached >= end().step; }
+  /// Whether the script has taken this end back in a later job, and has saved later steps in `other`. The
+  /// ranks then check the rest of the log.
+  bool is_outdated_by(const Course& other) const {
+    return is_released && stored != logged && reached <= logged.step &&
+           logged.step < std::min(other.logged.step, other.reached);
+  }
 
   void put(ByteWriter& writer) const;
   static Course get(ByteReader& reader);

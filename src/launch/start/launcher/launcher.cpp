@@ -216,8 +216,6 @@ class Launcher {
     Job job = job_in(generation, group_of(members, machine));
     // A script's own machine would lose the latest changes. A fault lets the script begin a new run instead.
     if (may_rejoin_ && !alone() && !(job.is_served && machine_ == 0)) rejoin_if_damaged(job);
-    const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
-    job.has_come_in = contains(newcomers, machine_);
     job.memory = memory_;
     job.can_evict = job.settings.evict_after && !alone();
     job.can_be_evicted = job.can_evict && (members.count() > 2 || job.settings.spares > 0);
@@ -231,6 +229,7 @@ class Launcher {
       notes.stop = stop_;
       notes.has_other_disks = state.had_other_disks;
     }
+    const MachineSet newcomers = without(generation.machines, state.history.ran.machines);
     const auto tell = [&](const char* what) {
       if (evicted().empty() && newcomers.empty()) return;
       mention(fmt::format("{}{}{}; this machine now has {}, and the record ends up on {}", what,

@@ -11,6 +11,7 @@
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/judgement.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
+#include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
@@ -261,6 +262,11 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
           fmt::format("{} is saved up to step {}, which is after --from-step {}; `status` lists any steps "
                       "that it has kept",
                       folder_.string(), saved, *step));
+    if (members > 1 && manifest_.has_changes() &&
+        Course::of(folder_, manifest_, step_reached_in(folder_))
+            .is_outdated_by({.reached = *step, .logged = {0, *step}}))
+      throw InputError(
+          fmt::format("{} does not know whether its script went on to step {}", folder_.string(), *step));
     const std::optional<Digest> model = model_of_files(*disk, folder_);
     if (!model) throw InputError(folder_.string() + " holds no intact saved checkpoint");
     // To refuse before the build if a part is missing.

@@ -207,8 +207,10 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (terms.manifest && group_.role == Role::launcher) {
       const Machine spares = settings_from(terms.manifest->options).spares;
       const std::optional<Origin>& origin = terms.manifest->origin;
-      encoded.spares = choose_spares(folders_of(states), spares,
-                                     request_.options.contains("spares") && spares > stored_spares,
+      // A script that goes on takes back its last checkpoint, which a spare would keep.
+      const bool asks_for_more =
+          request_.options.contains("spares") && spares > stored_spares && !request_.is_served();
+      encoded.spares = choose_spares(folders_of(states), spares, asks_for_more,
                                      origin ? std::optional(origin->step) : std::nullopt);
     }
     // A member would take a refusal of a lower revision for an earlier command's, and wait.
@@ -300,8 +302,8 @@ void Session::check_agreement(const Manifest& theirs, Step saved, const std::str
   }
   // One that joins late has had no say in the terms.
   if (const auto& end = theirs.script_end; end && settled) {
-    common_end(std::array{course_,
-                          Course{"the folder on " + whose, {}, std::max(saved, end->step), *end, true, end}});
+    const Course others{"the folder on " + whose, {}, std::max(saved, end->step), *end, true, end};
+    if (!course_.is_outdated_by(others)) common_end(std::array{course_, others});
   }
   if (const std::string difference = disagreement(request_.options, theirs.options);
       settled && !difference.empty()) {
