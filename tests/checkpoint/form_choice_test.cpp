@@ -484,6 +484,18 @@ TEST_F(Forms, ForeseeALongRecoveryFromSlowCopiesButNotFromAHiccup) {
   }
 }
 
+// Bug 2360: the copies take 96 s, which the longest period would leave no time for, but this one does.
+TEST_F(Forms, CallNoRecoveryExcessiveThatIsWithinItsLimit) {
+  host.is_sliced = true;
+  policy.slices_at_once = 8;
+  begin(8700);
+  for (int save = 0; save < 3; ++save) {
+    after(9s);
+    choice->on_link_stored(6s);
+    EXPECT_EQ(choice->excessive_recovery_of_a_disk(), 0s);
+  }
+}
+
 TEST_F(Forms, ForeseeThatTheHoldersShareTheSendingInAnEviction) {
   host.is_sliced = true;
   host.bytes = 8'700'000'000;

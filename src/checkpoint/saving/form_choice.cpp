@@ -331,8 +331,9 @@ void FormChoice::on_link_sent(Duration time) {
 Duration FormChoice::excessive_recovery_of_a_disk() const {
   const auto fetching =
       std::chrono::duration_cast<Duration>(shares_on_busiest_link(context_, policy_) * copying_time_.value());
-  return fetching > longest_replay_on(policy_, 1, build_) ? time_to_notice + build_ + fetching + last_period_
-                                                          : Duration();
+  const Duration recovery = time_to_notice + build_ + fetching + last_period_;
+  const bool is_by_fetching = fetching > longest_replay_on(policy_, 1, build_);
+  return is_by_fetching && recovery > policy_.longest_recovery ? recovery : Duration();
 }
 
 std::chrono::duration<double> FormChoice::replay_of(double steps, Step now) const {
