@@ -52,6 +52,6 @@ About 65 seeds passed, and so did the earlier tests of live and rewiring scripts
 
 ## What is left
 
-- A forced checkpoint lies beside the old chain, and is stored twice on one disk once slices build on it. So such a script needs a branch's room, where three times the weights did before.
+- A forced checkpoint lies beside the old chain, and is stored twice on one disk once slices build on it. So such a script needs [more room](bugs/2520-no-room-for-two-forced-checkpoints.md) than the three times the weights that did before.
 - A script has no live moves, so a move of its shards or a change of its workers now replays.
 - New neurons, and synapses with values of their own, end the slices.

@@ -401,6 +401,8 @@ class CommandLine {
         ->type_name("F")
         ->take_last();
     planning.add_flag("--branch", arguments_.plans_branch, "Give the disk space of a branch of such a run");
+    planning.add_flag("--script", arguments_.plans_script,
+                      "Give the disk space of a PyNEST script that changes its network");
     add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");
   }

@@ -38,6 +38,7 @@ struct Arguments {
   Machine disks = 1;
   double real_time_factor = 1;
   bool plans_branch = false;
+  bool plans_script = false;
   bool json = false;
   bool binary = false;
   bool outline = false;

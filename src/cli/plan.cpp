@@ -103,7 +103,8 @@ int plan(const Arguments& arguments) {
                                  layout.machines.count(), arguments.disks));
   }
   const sim::Plan plan = sim::plan(model, settings.processes, layout.workers, settings.engine, rate_hz);
-  const launch::DiskUse use{layout.machines.count(), arguments.disks, arguments.plans_branch, rate_hz};
+  const launch::DiskUse use{layout.machines.count(), arguments.disks, arguments.plans_branch, rate_hz,
+                            arguments.plans_script};
   (arguments.json ? print_json : print_text)(
       model, layout, plan, use, launch::disk_need(model, settings, plan, use),
       launch::hourly_storage(model, settings, plan, use, arguments.real_time_factor));

@@ -166,10 +166,10 @@ int weights(const Arguments& arguments) {
     if (saved.step != reached) require_same_wiring(folder, saved.step, reached);
   };
   sim::WeightReader::Options options{check, [&] { require_same_run(folder, manifest); }};
-  std::optional<launch::StoredModel> as_saved;  // The script may have changed a rule since then.
+  std::optional<launch::ReadModel> as_saved;  // The script may have changed a rule since then.
   if (manifest.has_changes() && !manifest.is_earlier()) {
     options.model_of = [&](Step step) -> const sim::Model& {
-      return as_saved.emplace(folder, manifest, step).model();
+      return as_saved.emplace(launch::read_model_copy(folder, manifest, step)).model;
     };
   }
   std::optional<sim::WeightReader> reader;  // It opens the checkpoint, so mistakes in the request come first.

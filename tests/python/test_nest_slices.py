@@ -165,3 +165,35 @@ def test_a_lost_machines_weights_are_replayed_from_their_copies(seed, tmp_path, 
     run = machines.folders[0] / "kept/run-1"
     assert report(run)["saving"]["replayed_steps"] > 0
     assert_equals_reference(run)
+
+
+def test_weights_of_a_finished_run_need_no_temporary_folder(start, tmp_path, monkeypatch):
+    _, run = start(script(3, {1: "set_rule"}, turns=3), "sliced", *SAVING)
+    expected = learned(run)
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "script.py" / "none"))
+    assert learned(run) == expected
+
+
+DENSE = """
+import nest
+neurons = nest.Create("iaf_psc_exp", 1000)
+learning = {"synapse_model": "stdp_pl_synapse_hom", "delay": 1.5}
+nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 2000}, learning)
+for trial in range(21):
+    nest.Simulate(15.0)
+    if trial in SETTING:
+        nest.GetConnections(neurons[:2], neurons).weight = 0.5
+"""
+
+
+def test_forced_checkpoints_fit_the_planned_room(tmp_path):
+    """Two in a row lie beside a chain that has almost replaced the one before."""
+    written = run_text("SETTING = ()" + DENSE, "--write-model", "model.toml", folder=tmp_path)
+    assert written.returncode == 0, written.stderr
+    options = ("--checkpoint-every", "15", "--weights-every", "16checkpoints", "--processes", "2")
+    plan = json.loads(call("plan", tmp_path / "model.toml", *options, "--disks", "2", "--script", "--json"))
+    budget = ("--disk-budget", str(plan["disk_bytes"]))
+    text = "SETTING = (1, 17, 18)" + DENSE
+    with Machines(tmp_path, text, 2, "--out", "kept", *options, *budget) as machines:
+        assert machines.ends() == [(0, ""), SERVED]
+    assert [each.name for each in (machines.folders[0] / "kept").glob("run-*")] == ["run-1"]

@@ -87,7 +87,7 @@ struct State {
 
 /// With so many checkpoints of --keep-every, which each hold on to all that they build on.
 double state_bytes(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
-                   const State& state, bool is_branch, double kept, double gap_ms) {
+                   const State& state, const DiskUse& use, double kept, double gap_ms) {
   const bool is_automatic = settings.weights == Replayable::automatic;
   const bool are_all_whole = state.weights == 0 || !sim::can_replay(model) ||
                              settings.weights == Replayable::copied || settings.checkpoints_per_cycle == 1 ||
@@ -104,8 +104,11 @@ double state_bytes(const sim::Model& model, const Settings& settings, const sim:
                                     : state.chain(cycle, std::min(1.0, 1 / cycle + widest));
   // A whole checkpoint stays until all slices are stored again. A branch's second one may be whole.
   const bool has_cheap_wholes = is_automatic && plan.weight_bytes <= most_cheap_bytes * margin;
-  const double with_anchor = chain + (has_cheap_wholes || is_branch ? state.anchor() : 0);
-  const double kept_chains = kept * (chain + (has_cheap_wholes ? state.anchor() : 0));
+  const bool has_anchors = has_cheap_wholes || use.is_script;
+  // A script's changes may force two whole ones in a row, and the old chain stays until both are saved.
+  const double forced = use.is_script ? 2 * state.whole_files * state.whole() : 0;
+  const double with_anchor = chain + (has_anchors || use.is_branch ? state.anchor() : 0) + forced;
+  const double kept_chains = kept * (chain + (has_anchors ? state.anchor() : 0));
   return std::max(with_anchor, has_cheap_wholes ? state.whole_checkpoints() : 0) + kept_chains;
 }
 
@@ -149,7 +152,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
       .input = processes * std::max(plan.input_bytes, plan.weight_bytes > 0 ? plan.brief_input_bytes : 0),
       .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
   const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
-  const double states = state_bytes(model, settings, plan, state, use.is_branch, kept, gap_ms) +
+  const double states = state_bytes(model, settings, plan, state, use, kept, gap_ms) +
                         (use.is_branch ? state.anchor() : 0) +
                         (3 + kept) * state.whole_files * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));

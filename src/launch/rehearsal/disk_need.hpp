@@ -11,6 +11,7 @@ struct DiskUse {
   Machine disks = 1;  ///< A folder that machines share is one.
   bool is_branch = false;
   double rate_hz = 0;
+  bool is_script = false;  ///< One that changes what is learned, or how.
 };
 
 /// One copy of the model's edge files, as a run stores them.

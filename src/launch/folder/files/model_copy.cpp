@@ -134,7 +134,7 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
   return model;
 }
 
-ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
+ReadModel read_model_copy(const Path& folder, const Manifest& manifest, std::optional<Step> step) {
   const Path copy = model_folder(folder);
   if (manifest.is_earlier()) {
     auto [converted, model] = conversion::read_in_memory(folder, manifest, overrides_of(manifest));
@@ -142,7 +142,8 @@ ReadModel read_model_copy(const Path& folder, const Manifest& manifest) {
   }
   const Manifest judged = conversion::judged(folder, manifest);
   if (!judged.has_changes()) return {judged, load_from(copy, judged, {})};
-  const sim::ChangedModel changed = sim::changed_model(copy, require_change_log(folder, judged));
+  const sim::ChangedModel changed =
+      sim::changed_model(copy, step ? *step : require_change_log(folder, judged));
   return {judged, sim::parse_model(changed.text, copy / model_name, overrides_of(judged))};
 }
 

@@ -51,8 +51,8 @@ struct ReadModel {
 };
 
 /// load_model_copy() for a reader, which writes nothing, and takes an earlier release's manifest too. It
-/// includes the changes of a script, as far as they are saved.
-ReadModel read_model_copy(const Path& folder, const Manifest& manifest);
+/// includes the changes of a script, as far as they are saved, or as the checkpoint of `step` has them.
+ReadModel read_model_copy(const Path& folder, const Manifest& manifest, std::optional<Step> step = {});
 
 /// The same for a branch, which needs the files too. It converts an earlier release's, or a script's, in a
 /// temporary folder.
