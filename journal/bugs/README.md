@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 9 |
+| [Not yet sorted](#not-yet-sorted) | 0 | 11 |
 | [PyNEST scripts](#pynest-scripts) | 0 | 247 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
@@ -486,6 +486,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [2360](2360-a-warning-contradicts-itself.md) a warning of slow copies contradicted itself
 - [2520](2520-no-room-for-two-forced-checkpoints.md) a script outgrew the room that the manual named for it
 - [2521](2521-weights-needed-a-temporary-folder.md) `weights` of a script's finished run needed a temporary folder
+- [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values
+- [2523](2523-a-budget-refused-own-traces-that-fitted.md) a budget refused a checkpoint with own traces that fitted
 
 ## PyNEST scripts
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "base/reading.hpp"
 #include "launch/status/vitals_file.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/model/edges/edge_file.hpp"
@@ -116,6 +117,12 @@ double state_bytes(const sim::Model& model, const Settings& settings, const sim:
 /// no copies.
 double growth_by_eviction(Machine disks) { return 1 + 2.0 / (disks % 2 == 0 ? disks - 2 : disks - 1); }
 
+/// A run stores the text as given and as it runs, and a branch those of its origin too.
+double text_bytes(const sim::Model& model, bool is_branch) {
+  const auto size = static_cast<double>(size_of_file(model.file).value_or(0));
+  return std::max(model.parsed_bytes / 4, (is_branch ? 4 : 2) * size);  // A pipe has only its tree to go by.
+}
+
 double rounded_up(double bytes) {
   const double unit = std::pow(10, std::floor(std::log10(bytes)) - 2);
   return std::ceil(bytes / unit) * unit;
@@ -156,8 +163,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
                         (use.is_branch ? state.anchor() : 0) +
                         (3 + kept) * state.whole_files * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
-  // With its spare. A text is far shorter than its tree.
-  const double model_copy = 2 * (model.parsed_bytes / 4 + stored_edge_bytes(model));
+  const double model_copy = 2 * (text_bytes(model, use.is_branch) + stored_edge_bytes(model));  // and a spare
   return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +
                     model_copy + vitals_bytes(model) + small_files_bytes + processes * process_bytes);
 }

@@ -307,7 +307,8 @@ class Engine::Impl final : public Replayer {
   std::uint64_t state_bytes() const {
     const std::size_t usual_pending_bytes = spikes_give_input(model_) ? 2 : 256;
     const auto neuron_bytes = static_cast<std::uint64_t>(NeuronGroup::saved_bytes(model_));
-    return network_.share().size() * (neuron_bytes + usual_pending_bytes) + replayable_bytes();
+    return network_.share().size() * (neuron_bytes + usual_pending_bytes) + replayable_bytes() +
+           individual_.saved_bytes();
   }
 
   EngineStats stats() const {

@@ -1,7 +1,9 @@
 """What `plan` predicts, beside what a run takes."""
 
+import base64
 import json
 import os
+import struct
 
 import pytest
 from cluster import Cluster
@@ -329,3 +331,35 @@ def test_values_and_traces_of_single_synapses_are_planned(lab, name):
     plan, report = plan_and_run_within_its_room(lab)
     assert "brief_checkpoint_bytes" not in plan
     assert report["memory_bytes"]["peak_rss"] == pytest.approx(plan["memory_bytes"]["peak_rss"], rel=0.15)
+
+
+def test_processes_in_one_folder_get_room_for_their_own_traces(lab):
+    own = 'individual = ["tau_plus"]\n[[synapse_values]]\nsynapse_type = "t"\nparams = { tau_plus = 15.0 }'
+    write_model(lab, 400, 2000, DRIVEN, f"indegree = 500\n{LATE}", more=LEARNING + own)
+    options = ("--processes", 2, "--threads", 1, "--checkpoint-every", 100)
+    lab.call("run", "model.toml", "--out", "free", *options)
+    two_checkpoints = sum(each.stat().st_size for each in lab.path.glob("free/checkpoints/*/*.state"))
+    lab.call("run", "model.toml", "--out", "run", "--disk-budget", round(1.8 * two_checkpoints), *options)
+    assert lab.report()["weights_digest"] == lab.report("free")["weights_digest"]
+
+
+def test_the_copies_of_a_text_with_packed_values_are_planned(lab):
+    def packed(form, values):
+        data = b"".join(struct.pack(form, each) for each in values)
+        return f'"packed:{struct.calcsize(form)}:{base64.b64encode(data).decode()}"'
+
+    pairs = range(500 * 500)
+    own = f"""individual = ["alpha"]
+[[synapse_values]]
+synapse_type = "t"
+source = {packed("<H", (1 + each // 500 for each in pairs))}
+target = {packed("<H", (1 + each % 500 for each in pairs))}
+params = {{ alpha = {packed("<d", (1 + each / 1e6 for each in pairs))} }}
+[[projection]]
+source = "E"
+target = "E"
+rule = "all_to_all"
+{LATE}
+"""
+    write_model(lab, 300, 500, DRIVEN, more=LEARNING + own)
+    plan_and_run_within_its_room(lab)

@@ -83,6 +83,12 @@ void IndividualSynapses::for_each_trace(Visit visit) {
   }
 }
 
+std::uint64_t IndividualSynapses::saved_bytes() const {
+  std::uint64_t traces = 0;
+  for (SynapseStore& store : network_.stores()) traces += store.individual().traces.size();
+  return traces * sizeof(SourceTrace);
+}
+
 void IndividualSynapses::gather_traces() {
   by_target_.clear();
   if (!has_traces(network_.model())) return;

@@ -15,6 +15,8 @@ class IndividualSynapses {
   /// After an edit. If that only appends sections, this touches only their synapses.
   void follow_model();
 
+  /// Roughly, if all synapses that may have a trace of their own do.
+  std::uint64_t saved_bytes() const;
   /// Lists the own traces by target, for save().
   void gather_traces();
   /// Writes nothing if there are none. Different neurons may be saved or loaded at the same time.
