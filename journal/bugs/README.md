@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 0 | 11 |
+| [Not yet sorted](#not-yet-sorted) | 1 | 11 |
 | [PyNEST scripts](#pynest-scripts) | 0 | 247 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
@@ -477,6 +477,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Not yet sorted
 
+- [2524](2524-much-pending-input-outgrows-the-plan.md) **Open:** a checkpoint with much pending input is larger than planned
 - [2260](2260-a-loop-over-pairs-is-quadratic.md) a loop that sets the weights of single pairs takes quadratic time
 - [2280](2280-no-room-for-own-traces.md) `plan` had no room for the traces of single synapses
 - [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md) a dopamine weight that was set near a bound read back wrong

@@ -120,7 +120,7 @@ double growth_by_eviction(Machine disks) { return 1 + 2.0 / (disks % 2 == 0 ? di
 /// A run stores the text as given and as it runs, and a branch those of its origin too.
 double text_bytes(const sim::Model& model, bool is_branch) {
   const auto size = static_cast<double>(size_of_file(model.file).value_or(0));
-  return std::max(model.parsed_bytes / 4, (is_branch ? 4 : 2) * size);  // A pipe has only its tree to go by.
+  return std::max(model.parsed_bytes / 4, (is_branch ? 4 : 2) * size);
 }
 
 double rounded_up(double bytes) {

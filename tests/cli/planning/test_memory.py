@@ -7,6 +7,7 @@ import struct
 
 import pytest
 from cluster import Cluster
+from known_bugs import demand, open_bug
 from lab import MOCKS, SANITIZED
 from mpi import mpirun, needs_mpi
 
@@ -363,3 +364,20 @@ rule = "all_to_all"
 """
     write_model(lab, 300, 500, DRIVEN, more=LEARNING + own)
     plan_and_run_within_its_room(lab)
+
+
+@open_bug(2524, "a checkpoint with much pending input is larger than planned")
+def test_the_pending_input_of_fast_firing_and_long_delays_is_planned(lab):
+    neuron = """model = "iaf_psc_exp"
+record = 0
+params = { I_e = 600.0, V_m = { distribution = "uniform", min = -70.0, max = -56.0 } }"""
+    projection = """synapse_type = "t"
+indegree = 300
+weight = { distribution = "uniform", min = 0.01, max = 0.2 }
+delay = { distribution = "uniform", min = 1, max = 40 }"""
+    write_model(lab, 60, 2000, neuron, projection, more=LEARNING)
+    options = ("--processes", 1, "--threads", 1, "--weights-every", "checkpoint")
+    plan = json.loads(lab.call("plan", "model.toml", "--json", "--rate", 85, *options).stdout)
+    lab.call("run", "model.toml", "--out", "run", *options)
+    size = max(each.stat().st_size for each in lab.path.glob("run/checkpoints/*/*.state"))
+    demand(size <= 1.1 * plan["checkpoint_bytes"], (size, plan["checkpoint_bytes"]))
