@@ -268,4 +268,4 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 - [check-of-0.10.0](check-of-0.10.0.md) has the earlier bugs' scripts, the runs of earlier releases and NEST's examples on that release.
 - [second-check-of-changed-tests](second-check-of-changed-tests.md) has a second reader's verdict on each test that 0.8.0 changed.
 - These files list suspected faults, and what came of them: [leads-of-0.8.0](leads-of-0.8.0.md), [leads-of-0.8.1](leads-of-0.8.1.md), [leads-of-0.8.2](leads-of-0.8.2.md), [leads-folders](leads-folders.md), [leads-of-folders-and-disks](leads-of-folders-and-disks.md), [leads-of-inputs-and-outputs](leads-of-inputs-and-outputs.md), [leads-of-pynest-scripts](leads-of-pynest-scripts.md), [leads-of-saving](leads-of-saving.md), [leads-of-the-cluster](leads-of-the-cluster.md), [leads-of-the-last-tests](leads-of-the-last-tests.md), [leads-of-the-library](leads-of-the-library.md).
-- These describe old releases: [changelog-0.9.0](changelog-0.9.0.md), [changelog-to-0.8.2](changelog-to-0.8.2.md), [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md).
+- These describe old releases: [changelog-0.9.0](changelog-0.9.0.md), [changelog-to-0.8.2](changelog-to-0.8.2.md), [earlier-releases](earlier-releases.md), [earlier-formats](earlier-formats.md), [figures-of-0.2.1](figures-of-0.2.1.md), [figures-of-0.3.0](figures-of-0.3.0.md), [figures-of-0.7.0](figures-of-0.7.0.md), [figures-of-0.7.1](figures-of-0.7.1.md).

@@ -76,5 +76,29 @@ All 64 remaining machines exited with 0. **Both runs gave the same digests of re
 
 ## Three runs of each
 
-The figures above are single runs, and their digests were not compared. Do they hold three times, with an undisturbed run's digests, now that shards are [fetched beside the replay](fetching-beside-the-replay.md) and [nothing is calibrated](bugs/README.md)?
+The figures above are single runs, and their digests were not compared. Do they hold three times, with an undisturbed run's digests, now that shards are [fetched beside the replay](fetching-beside-the-replay.md) and [nothing is calibrated](balancing.md#the-end-of-the-calibration)?
 And does `--recover-within 100` reach the 90 s?
+
+`0a776296` and 0.8.2 ran on nine groups of eight machines at the same time, each once, with the seed 5531 and `--fault-at 22000 --duration 23500`. The victim of an eviction killed its programs and removed its folder.
+**All eight runs of `0a776296` gave the same digests of record and weights,** and one of them had no fault.
+
+| Fault | Seconds lost | Replay with its waits, s | Model time replayed, s | Sent, GB: all; the busiest | Most stolen by a host | Earlier moves, and the least share |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| Eviction | **114** | 98 | 19.0 | 24.7; 7.2 | 4% | One, 0.61 |
+| | **157** | 143 | 21.9 | 26.4; 9.9 | 15% | One, 0.41 |
+| | **192** | 132 | 18.6 | 28.8; 8.8 | 10% | One, 0.39 |
+| The same with `--recover-within 100` | 129 | 95 | 16.2 | 22.0; 7.4 | 13% | One, 1.00 |
+| The same with 0.8.2 | Over 320 | | 11.9 | | | None |
+| Killed rank | **53** | 41 | 8.4 | 0.6; 0.1 | 7% | None |
+| | **79** | 60 | 9.6 | 0.7; 0.1 | 25% | At least one, 0.39 |
+| | **149** | | 8.0 | 11.8; 3.5 | 20% | At least two, the last just before; 0.41 |
+
+0.8.2 was still restoring after 322 s, when the machines were given back, so it has no digest.
+
+- **The 90 s and the 60 s are missed,** and the earlier single runs were among the good ones. So is the target of 120 s, in three evictions of four. A shorter cycle did not help.
+- **The three holders bound an eviction.** The busiest sent 7 to 10 GB, which takes 70 to 100 s at 100 MB/s, and all sent 3.6 to 4.8 times a machine's mean weights. They send the adopted shards and all second copies. If the adopters sent the copies, seven links would share that. That was not built.
+- **Saving** took 6.7, 5.9, 7.0 and 6.7% in the four runs without an eviction, by their own estimates, where 5% are wanted. 0.8.2 put its own at 18%.
+- **Without a move,** the two runs had real-time factors of 18.6. 0.8.2 had 20 to 21 until a machine of its own slowed down.
+- **While weights were sent for a move,** the slowest 1% of intervals took 104 and 152 ms in two runs, and the slowest one 7 and 10 s. Over the whole of those runs the slowest 1% took 83 and 116 ms, and 77 ms in the undisturbed run.
+- **Six of the eight runs moved neurons,** for hosts that took time from a machine. No run with `--shares equal` shows whether that paid. The slowest recoveries all had a machine with a share of about 0.4, and we did not separate its slowness from the move's effects.
+- The warning of slow copies named 117 to 724 s in these runs, so it is still no forecast.

@@ -20,7 +20,7 @@ Eight machines with 126 MB of weights each, links of 3 MB/s, disks of 3.8 times 
 - In an even list of fewer than eight machines, no other disk is far enough away.
 
 **What was done.** The unsaved steps are now bounded, where they cost 38 s there. And the run times the copying of its links. If two of the last three show that a lost disk would cost more than 120 s, it says so, with its estimate.
-An eviction is quicker, since three holders share the sending: it cost [109 s](../faults-on-real-machines.md).
+An eviction is quicker, since three holders share the sending: it cost [109 to 192 s](../faults-on-real-machines.md#three-runs-of-each), so it too can miss the 120 s.
 `Running.SaysSoIfCopiesAreTooSlowToMakeUpForALostDiskInTime` shows that on throttled disks.
 
 **Test.** `test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights` is an expected failure. It shows that wait, and not the times, which need the real load.
