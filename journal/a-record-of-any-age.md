@@ -117,7 +117,7 @@ A listing no longer makes a path of each name, and names are parsed with less wo
 
 - **A recovery still lists the record's folder about 16 times.** That is all that grows with the age. Old segments in subfolders would end it, but need a new format, since 0.8.2 would take them for lost.
   With 40,000 files, nearly half of its CPU time is the kernel's reading of names, and a sixth is sorting them. An attempt that let neighbouring steps share a listing came to 10, and to 17 in place of 23 for a `resume`.
-  On a busy machine, the first machine's CPU seconds fell from 0.63-0.92 to 0.52-0.69 for a killed rank, and from 1.1 to 0.9 for a `resume`. No test failed, but not all had ended, so it is not in the program.
+  On a busy machine, the first machine's CPU seconds fell from 0.63-0.92 to 0.52-0.69 for a killed rank, and from 1.1 to 0.9 for a `resume`. No test failed, but not all had ended, and the wall times showed no clear gain, so it is only [a patch](../bench/lost_designs/fewer-listings.patch).
 - A fall back to a checkpoint of an earlier epoch than the proven one still decodes all spikes, though on all cores. The record's digest in the mark would end that.
 - Exports format their output on one thread.
 - A branch reads its origin's record on one thread, and copies it before it simulates.

@@ -122,6 +122,8 @@ Real-time factors of `bench/rules/own_models.py`: a fifth of the neurons with al
 | `cortex_62k` | 1.87 (1.82–1.89) | 2.44 (2.43–2.60) | 134 (123–200) | 55 |
 | `cortex_62k_stdp`, with the neuron and the rule | 8.46 (8.06–15.6) | 12.1 (11.9–13.5) | 513 (446–699) | 42 |
 
+Three later runs of `8f95e142` on a quiet EPYC gave 1.18, 1.34 and 1.27 times the built-in neuron's time, where 1.25 is wanted. With the rule too, they gave 1.81, 1.54 and 1.56, where 2 is wanted.
+
 NEST drew another network, which fired at 4.9 and 5.8 Hz where ours did at 6.4 and 7.8. One thread of NEST holds at most 2²⁷ synapses of a type, so the whole network was not run. NESTML compiled for 37 s.
 
 ## What comes next

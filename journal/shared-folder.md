@@ -73,6 +73,8 @@ A trace with a stack for each call showed where they came from, with 16 links. T
 So the delay of 1 ms costs about 0.7 s in place of 1.05 s, at any number of ranks. The seconds are single runs on four cores, of a machine with a load near 100, and say little about the 3 s.
 0.8.2 took 5.46 s with 16 ranks. Its launchers enter one after the other, which the counts in a row do not show.
 
+On a quiet EPYC with 32 cores, `8f95e142` then resumed 256 ranks in **3.04, 2.83 and 2.60 s**. 0.8.2 took its turns between those, and was given up after 25 s each time.
+
 With all ranks on one machine, the cores are the limit. A resume of 96 ranks, with one save and the end, took 0.3 CPU seconds a rank under `perf`: half in the kernel, for sockets and switches, and no function of the program above 2%.
 
 | Other way | Why not |

@@ -182,4 +182,7 @@ These are the nanoseconds a spike of adding and filing, from one profile each of
 | 512; four | 38 | 15 |
 | **1,024; four, and the groups' ends are prefetched** | 19 | 17 |
 
+`8f95e142` has the last of these, and took three more turns with 0.8.2, with the seed 6311. All records were equal. The host took time from three of the six runs, and `sparse_learning` then took 3.74 and 4.16 with 0.8.2, and 4.67 with the new code.
+In the undisturbed runs it took 3.13 with 0.8.2, and 3.05 and 3.12 with the new code. In the one undisturbed pair, no model lost more than 1.6%. That is too little to show that the 3% are kept.
+
 Larger groups would add faster, but each filing would delay an interval by half a millisecond, and among 256 ranks some rank always files.
