@@ -13,7 +13,7 @@ CALLS = 10
 
 
 def recurrent(synapses: int, model: str, **values: object) -> Any:
-    neurons = driven_neurons(max(2, synapses // INDEGREE))
+    neurons = driven_neurons(max(CALLS, synapses // INDEGREE))
     rule = {"rule": "fixed_indegree", "indegree": INDEGREE}
     nest.Connect(neurons, neurons, rule, {"synapse_model": model, "weight": 0.05, "delay": 1.5, **values})
     return neurons
@@ -113,7 +113,7 @@ def set_single_learned_weights(sets: int) -> None:
 
 
 def set_weights_by_pair(sets: int) -> None:
-    sources, targets = driven_neurons(10), driven_neurons(sets // 10)
+    sources, targets = driven_neurons(CALLS), driven_neurons(max(1, sets // CALLS))
     nest.Connect(sources, targets)
 
     def change(call: int) -> None:
