@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 1 | 11 |
+| [Not yet sorted](#not-yet-sorted) | 1 | 12 |
 | [PyNEST scripts](#pynest-scripts) | 0 | 247 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
@@ -485,6 +485,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2322](2322-held-spikes-met-the-old-dopamine-parameters.md) held spikes met the old parameters of dopamine
 - [2323](2323-dopamine-synapses-were-changed-between-nests-visits.md) dopamine synapses were read and changed between NEST's visits
 - [2360](2360-a-warning-contradicts-itself.md) a warning of slow copies contradicted itself
+- [2361](2361-a-rank-copies-its-model.md) a job's rank held its model twice
 - [2520](2520-no-room-for-two-forced-checkpoints.md) a script outgrew the room that the manual named for it
 - [2521](2521-weights-needed-a-temporary-folder.md) `weights` of a script's finished run needed a temporary folder
 - [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values

@@ -252,10 +252,10 @@ class StartedRank {
   }
 
   Outcome simulate() try {
-    Job job = session_->job();
-    job.on_failed_creation = [this](const DiskError& error) {  // for the next job
+    session_->on_failed_creation([this](const DiskError& error) {  // for the next job
       if (tells_of_corruption(error)) note_broken_folder(request_.folder, Role::rank);
-    };
+    });
+    const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     return run_rank(job, {*transport_, session_->status(), notes_, cores, 0, task_.rank == 0, end_now(),

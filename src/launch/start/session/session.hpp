@@ -27,6 +27,9 @@ class Session {
   std::optional<Ending> agree(const std::function<std::shared_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
+  void on_failed_creation(std::function<void(const DiskError&)> act) {
+    job_.on_failed_creation = std::move(act);
+  }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
   /// Takes the status file over from the deputy, which looks after the process until this call or agree().
