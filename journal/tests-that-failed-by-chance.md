@@ -26,7 +26,12 @@ Each pytest process now has a folder of its own, which no other looks at.
 | `each_machine_of_a_shared_folder_keeps_its_own_options` | It told one worker from two by counting threads, and rank 0 now has one more of its own. | It compares one worker with five. |
 | `TakesUpFreshSlicesBetweenSentOnes` | Its bound of 801 steps forgot that the stops lie 1, 2 and 3 steps behind a save. On one core the third replay took 803 steps in all of 20 tries, and on free cores mostly 603. | The bound is four periods and that offset. |
 
-## A test of 0.10.0
+## Two tests of 0.10.0
 
 `WithoutOneNoCrashMakesADiskLookOld` hung once, at a load of 150. It waited until the first disk had a mark with the very name of the second's. But a name also says how much of the record that disk holds, which was 40 steps on one and 60 on the other.
 It now waits for a mark of the same step and epoch.
+
+`a_spare_does_not_keep_the_users_word_for_later` failed once under load. It killed a machine, hid the witness's record, and waited for the spare to be taken in. But rank 0 had still to name a save.
+It waited for the witness, and its simulation for that save. So the only survivor never came to wait for the dead rank, which is what starts an eviction. Hiding the record first and killing during that wait gives the same log. 0.9.0 waits in the same way.
+No eviction can succeed without the witness, and the spare is taken in once the record is back. A new test shows that, and the manual now says it.
+The old test now holds the spare's rank at its start, and hides the record only then: after the old ranks have ended, and before the new ones can look. With bug 1721 put back, it still fails.

@@ -133,8 +133,10 @@ def test_a_resume_that_asks_for_more_spares_gets_them(lab):
     assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (200, 2)
 
 
-def test_a_spare_does_not_keep_the_users_word_for_later(lab):
+@needs_gates
+def test_a_spare_does_not_keep_the_users_word_for_later(lab, monkeypatch):
     cluster = Cluster(lab, 4).run_until(20, "--checkpoint-every", 30, "--spares", 2, *EVICT)
+    gates = Gates(lab, monkeypatch)
     lose_records(lab.path)
     runs = resume_all(cluster, *ENDLESS, NEW_WITNESS, MISSING_DISKS, LOST_STEPS)
     runs[0].when_saved_again()
@@ -142,15 +144,30 @@ def test_a_spare_does_not_keep_the_users_word_for_later(lab):
         run.when_logged(WAITS)
     runs[3].stop()
     assert not {NEW_WITNESS, MISSING_DISKS, LOST_STEPS} & {*as_printed(runs[3])}
-    kill_all([runs[1]])
     (record,) = records_in(lab.path)
-    record.rename(lab.path / "unmounted")
+    # The record goes after the old ranks' last save, and before the new ones can look for it.
+    with gates.closed("write", "disk2/status/rank") as is_starting:
+        kill_all([runs[1]])
+        is_starting()
+        runs[0].when_logged("taking in")
+        record.rename(lab.path / "unmounted")
     until(
         lambda: "going on from" in runs[2].log or "record is missing" in runs[0].log.partition("taking in")[2]
     )
     assert not records_in(lab.path)
     (lab.path / "unmounted").rename(record)
     when_taken_in(runs[2], 200)
+
+
+def test_a_machine_that_dies_while_the_witness_is_away_is_replaced_once_that_is_back(lab):
+    runs = begin(Cluster(lab, 3), 1)
+    (record,) = records_in(lab.path)
+    record.rename(lab.path / "unmounted")
+    runs[0].when_logged("record is missing")
+    saved = runs[0].status()["last_saved_step"]
+    kill_all([runs[1]])
+    (lab.path / "unmounted").rename(record)
+    when_taken_in(runs[2], saved)
 
 
 def test_a_returned_spare_does_not_leave_the_run_with_one_disk(lab):
