@@ -255,7 +255,7 @@ def test_stored_runs_stay_valid(whole):
     assert (report["model_digest"], report["weights_digest"]) == ("506a872567a208dd", "87741ea85b7b9338")
 
 
-# Within a slice, a dopamine rule takes only the values that it has.
+# A new baseline is refused within a slice.
 @pytest.mark.parametrize(("pause_ms", "baseline"), [(100.4, 0.0), (100.0, 0.5)])
 def test_the_reference_follows_a_script_whose_change_builds_the_rows_anew(tmp_path, pause_ms, baseline):
     (tmp_path / "script.py").write_text(
@@ -276,7 +276,7 @@ nest.Normalize("stdp_triplet_synapse", None)
 nest.Normalize("stdp_nn_pre_centered_synapse", 25.1, sum=50.0, method="shift")
 nest.GetConnections(cells[0], synapse_model="rewarded").weight = 7.1
 assert set(nest.GetConnections(cells[0], synapse_model="rewarded").weight) == {7.1}
-nest.SetDefaults("rewarded", {"b": baseline})
+nest.SetDefaults("rewarded", {"b": baseline, "A_minus": 1.0})
 cells.tau_minus_triplet = 20.0
 nest.GetConnections(synapse_model="static_synapse").weight = 40.0
 nest.Simulate(100)
