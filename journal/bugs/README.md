@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 46 |
 | [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
 | [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 1 | 12 |
+| [Not yet sorted](#not-yet-sorted) | 1 | 13 |
 | [PyNEST scripts](#pynest-scripts) | 0 | 247 |
 | [Reading results](#reading-results) | 1 | 48 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
@@ -490,6 +490,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2521](2521-weights-needed-a-temporary-folder.md) `weights` of a script's finished run needed a temporary folder
 - [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values
 - [2523](2523-a-budget-refused-own-traces-that-fitted.md) a budget refused a checkpoint with own traces that fitted
+- [2545](2545-a-chief-killed-as-the-script-ends.md) a chief that was killed with its shell as the script ended left the other machines waiting
 
 ## PyNEST scripts
 

@@ -85,6 +85,33 @@ def test_a_chief_that_is_killed_with_its_shell_is_replaced_too(tmp_path):
         assert machines.ends() == [alone(text, tmp_path), SERVED]
 
 
+RESTS_AROUND_ITS_LAST_WORD = """
+from spikemux.nest.crew import Crew
+send = Crew._send
+def send_and_rest(crew, packet):
+    assert "end" in packet
+    Crew._send = send
+    rest()
+    send(crew, packet)
+    rest()
+trial()
+nest.ResetKernel()
+if "RESTING" in os.environ:
+    Crew._send = send_and_rest
+"""
+
+
+def test_the_end_is_told_though_chief_and_shell_are_killed_before_they_read_it(tmp_path):
+    text = NETWORK + RESTS_AROUND_ITS_LAST_WORD
+    with Machines(tmp_path, text, 2) as machines:
+        with machines.resting():
+            [chief] = machines.processes(0, "crew")
+            os.killpg(os.getpgid(chief), signal.SIGSTOP)
+        with machines.resting():
+            os.killpg(os.getpgid(chief), signal.SIGKILL)
+        assert machines.ends() == [alone(text, tmp_path), SERVED]
+
+
 def with_failing_restarts(call, count):
     """The program is killed after one trial, and `call` then fails so often. Pauses are only told."""
     return f"""{NETWORK}

@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from ..errors import RunStopped, error_for
+from ..errors import RunStopped, SpikemuxError, error_for
 from ..model import Table
 from ..program import as_options, file_for_messages, program_path
 from .detached import has_news, start_detached
@@ -56,10 +56,9 @@ class Crew:
 
     def end(self, exit_status: int) -> None:
         if self._is_own:
-            if has_news(self._socket, 0, select.POLLHUP):
-                self._replace_chief()
+            with suppress(SpikemuxError):  # The script's own status stands.
+                self._ask({"end": exit_status})
             with self._memory, self._socket, suppress(ConnectionError):
-                self._send({"end": exit_status})
                 while self._socket.recv(MOST_PACKET_BYTES):
                     continue
 

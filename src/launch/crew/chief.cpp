@@ -76,7 +76,10 @@ class Chief {
         remember();
         read_question(0);
       }
-      if (question_.contains("end")) return end(question_["end"]);
+      if (question_.contains("end")) {
+        end(question_["end"]);
+        return tell_script(Packet::object());  // Without an answer, the script asks a successor.
+      }
       try {
         answer_ = answer_to(question_);
         answer_["number"] = std::exchange(question_, Packet()).at("number");
