@@ -31,6 +31,8 @@ and all three killed. No cue came between 5 s and 3,595 s.
 
 Their assemblies have 20 and 40 neurons. Both ran before the changes of 0.9.0 to the witness, the record and the slices. The smaller ran a second time with `--keep-every 900000 --stop-above 20`, and gave the same digests of the record and the weights.
 
+`78806377`, which has the saving of 0.10.0, repeated the smaller with `--threads 1` and the same four faults, in 1,101 s. It gave the table's rates and recall again.
+
 A copy of 10 × 4,000 neurons, with 440M synapses and an assembly of 160, ran for 26 s. It fired at 2.94 to 3.00 and 5.5 Hz, with a CV of 0.8, and its uncued half went from 2.3 to 17.1 Hz.
 
 The size of 10M was only planned: 5.5 GB for each of 256 processes. An hour with all spikes recorded needs 4 TB on one shared folder.
