@@ -39,6 +39,11 @@ Their runs were also killed, on one machine and on three with a folder each, and
 
 A script that is started again cannot go on with an earlier release's kept run. The changelog did not say so.
 
+## The time of CI
+
+`.ci/run` passed on a fresh clone of `8c94425d` in 1,339 s on 32 cores, with warm caches: 184 s of building and linting, 405 s for the optimised and Python tests, and 392 and 357 s under the two sanitizers.
+So the 15 minutes that were wanted are missed, and a forecast of 860 s was wrong. The sanitized tests keep 23 of the 32 cores busy. With partly cold caches, building took 767 s.
+
 ## NEST's examples
 
 Of the 97 programs of NEST 3.11, 51 end with status 0, and 39 are refused by name. Six need `seaborn` or `IPython`, which were not installed, and one was not tried since it downloads data.

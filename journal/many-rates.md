@@ -17,6 +17,8 @@ The figures are CPU milliseconds a call, of the script and the program together,
 
 So half of NEST's time leaves 10 µs for each generator, which takes 38. The numbers are 6.3 kB, and a call adds 64 kB to `changes.log`.
 
+On two quiet cores of an EPYC, the wall times were 18.4 ms against NEST's 8.1, which is 2.3 times. [The performance page](../docs/performance.md#pynest-scripts) has those runs.
+
 ## Where the time goes
 
 These are from single profiles. The script's parts include 3.6 ms of Python's collector.
