@@ -59,14 +59,14 @@ What stays behind: one content for each failed swap, until the next swap works, 
 
 | Choice | Reason |
 | --- | --- |
-| The JSON gateway, by libcurl | gRPC would bring protobuf and a code generator for three calls. The gateway's paths are `/v3/...` from etcd 3.4 on (etcd's page "Why gRPC gateway"). |
+| gRPC, by libcurl's HTTP/2 | Up to 0.10.0 it was the JSON gateway, which may be off, and refuses ordinary certificates ([bug 2670](bugs/2670-etcd-works-with-etcdctl-but-not-with-a-run.md)). The libraries of gRPC and protobuf would bring a code generator for three calls, whose fields take 60 lines by hand. |
+| Without TLS, a connection for each call | libcurl 7.88.1 fails on a second request of HTTP/2 over a plain connection. |
 | libcurl is loaded by `dlopen` | It brings 30 libraries. Loading and starting them took 14 ms on a busy machine, which a run without etcd should not pay. |
 | A random version in a key of its own | `mod_revision` recurs after a cluster is restored or set up again. A comparison of a value fails for a missing key (etcd's `txn.go`), so a swap never creates a record by mistake. |
 | A failed comparison returns the version | After a timeout the same request goes to the next member. If the first copy has worked, the swap sees its own version. |
 | 5 s for a request, and each member once | A paused member accepts connections and says nothing. The next call begins with the member that answered. |
 | etcdctl's variables for passwords and certificates | The address is stored and printed. |
 
-The gateway does not take a certificate's common name for a user (etcd's pull request 10366). With etcd's users turned on, a client needs a password, and a certificate without that name.
 etcd keeps every old revision until it is compacted, so a cluster that serves long runs needs `--auto-compaction-retention`.
 
 `tests/etcd` runs Debian's etcd 3.4.23 on loopback: races over three members, one paused, one dead, no quorum, a cluster that is set up again, TLS, and passwords.

@@ -21,6 +21,11 @@ struct WitnessAway : Fault {
   using Fault::Fault;
 };
 
+/// No waiting mends it, as with a wrong password. So it ends a start at once. The message names the remedy.
+struct WitnessRefuses : WitnessAway {
+  using WitnessAway::WitnessAway;
+};
+
 /// Keeps one run's record. One task at a time calls it, and each call may throw WitnessAway.
 class Witness {
  public:

@@ -16,7 +16,7 @@ if(SPIKEMUX_ETCD)
 endif()
 if(SPIKEMUX_ETCD AND CURL_INCLUDE_DIR)
   # Last, since the folder may also hold the C headers of another compiler.
-  set_source_files_properties(witness/http_client.cpp PROPERTIES COMPILE_DEFINITIONS SPIKEMUX_HAS_CURL
+  set_source_files_properties(witness/grpc_client.cpp PROPERTIES COMPILE_DEFINITIONS SPIKEMUX_HAS_CURL
                                                                  COMPILE_OPTIONS -idirafter${CURL_INCLUDE_DIR})
   target_link_libraries(spikemux_launch PRIVATE ${CMAKE_DL_LIBS})
 endif()

@@ -87,6 +87,7 @@ class EtcdCluster {
                                    "--advertise-client-urls=" + url(member),
                                    "--listen-peer-urls=" + peer_url(member),
                                    "--initial-advertise-peer-urls=" + peer_url(member),
+                                   "--enable-grpc-gateway=false",  // as with a configuration file
                                    "--bcrypt-cost=4"};
     if (has_tls_) {
       words.insert(words.end(), {"--cert-file=server.pem", "--key-file=server.key", "--client-cert-auth",
@@ -123,7 +124,7 @@ class EtcdCluster {
     for (const std::string name : {"authority", "server", "client", "stranger"}) {
       std::vector<std::string> words{"openssl", "req",         "-x509",    "-nodes",
                                      "-newkey", "ec",          "-pkeyopt", "ec_paramgen_curve:P-256",
-                                     "-subj",   "/O=" + name,  "-out",     name + ".pem",
+                                     "-subj",   "/CN=" + name, "-out",     name + ".pem",
                                      "-keyout", name + ".key", "-addext",  "subjectAltName=IP:127.0.0.1"};
       if (name == "server" || name == "client")
         words.insert(words.end(), {"-CA", "authority.pem", "-CAkey", "authority.key"});

@@ -12,6 +12,11 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::ThrowsMessage;
 
+/// As a command that names the address.
+std::unique_ptr<Witness> open_witness(const std::string& address, std::uint64_t key) {
+  return witness_opener(address)(address, key);
+}
+
 Bytes number(std::uint64_t value) { return {bytes_of(value).begin(), bytes_of(value).end()}; }
 
 std::optional<Witness::Entry> read(Witness& witness) {
@@ -27,13 +32,14 @@ std::string swap(Witness& witness, const std::optional<std::string>& from, std::
 }
 
 /// Waits until a member gives that reason, since a busy one may time out first.
-void expect_refusal(const std::string& address, const std::string& reason) {
+void expect_refusal(const std::string& address, const std::string& reason, bool is_named = true) {
   patiently([&] {
     try {
-      open_witness(address, 1)->read();
+      witness_opener(is_named ? address : "")(address, 1)->read();
       ADD_FAILURE() << "not refused with: " << reason;
     } catch (const WitnessAway& away) {
       if (!testing::Value(away.what(), AllOf(HasSubstr(address), HasSubstr(reason)))) throw;
+      EXPECT_NE(dynamic_cast<const WitnessRefuses*>(&away), nullptr) << away.what();
       EXPECT_THAT(away.what(), Not(HasSubstr("open:sesame")));
     }
   });
@@ -43,7 +49,7 @@ class Etcd : public testing::Test {
  protected:
   void SetUp() override {
     for (const char* name : {"ETCDCTL_USER", "ETCDCTL_PASSWORD", "ETCDCTL_CACERT", "ETCDCTL_CERT",
-                             "ETCDCTL_KEY", "http_proxy", "no_proxy", "NO_PROXY"})
+                             "ETCDCTL_KEY", "ETCDCTL_ENDPOINTS", "http_proxy", "no_proxy", "NO_PROXY"})
       unsetenv(name);
     const TestFolder folder;
     if (Program({etcd_program(), "--version"}, folder.path()).wait()) return;
@@ -51,9 +57,27 @@ class Etcd : public testing::Test {
     GTEST_SKIP() << "there is no etcd";
   }
 
-  static void order(const EtcdCluster& cluster, const char* path, const char* request) {
-    const auto answer = HttpClient({.timeout = std::chrono::minutes(1)}).post(cluster.url(0) + path, request);
-    ASSERT_EQ(answer.status, 200) << answer.body;
+  /// The user "me" may then read and write below /lab/.
+  static void demand_logins(const EtcdCluster& cluster) {
+    GrpcClient::Options options = etcd_access_from_environment().grpc;
+    options.timeout = std::chrono::minutes(1);
+    GrpcClient client(options);
+    const auto order = [&](const char* method, const char* name, const auto& more) {
+      client.call(cluster.url(0) + "/etcdserverpb.Auth/" + method, Protobuf().with(1, name).with(2, more));
+    };
+    for (const char* name : {"root", "me"}) {
+      order("UserAdd", name, "open:sesame");
+      order("RoleAdd", name, "");
+      order("UserGrantRole", name, name);
+    }
+    order("RoleGrantPermission", "me", Protobuf().with(1, 2).with(2, "/lab/").with(3, "/lab0"));
+    client.call(cluster.url(0) + "/etcdserverpb.Auth/AuthEnable", {});
+  }
+
+  static void use_certificate(const EtcdCluster& cluster) {
+    setenv("ETCDCTL_CACERT", cluster.file("authority.pem").c_str(), 1);
+    setenv("ETCDCTL_CERT", cluster.file("client.pem").c_str(), 1);
+    setenv("ETCDCTL_KEY", cluster.file("client.key").c_str(), 1);
   }
 };
 
@@ -139,7 +163,7 @@ TEST_F(Etcd, LetsOneOfManySwapsWin) {
 
 TEST_F(Etcd, NeedsTwoOfThreeMembers) {
   EtcdCluster cluster(3);
-  const EtcdAccess access{.http = {.timeout = std::chrono::seconds(2)}};
+  const EtcdAccess access{.grpc = {.timeout = std::chrono::seconds(2)}};
   const auto open = [&](const std::string& address) {
     return open_etcd_witness(EtcdAddress(address), 1, access);
   };
@@ -166,9 +190,7 @@ TEST_F(Etcd, NeedsTwoOfThreeMembers) {
 
 TEST_F(Etcd, ChecksCertificates) {
   const EtcdCluster cluster(1, true);
-  setenv("ETCDCTL_CACERT", cluster.file("authority.pem").c_str(), 1);
-  setenv("ETCDCTL_CERT", cluster.file("client.pem").c_str(), 1);
-  setenv("ETCDCTL_KEY", cluster.file("client.key").c_str(), 1);
+  use_certificate(cluster);
   swap(*open_witness(cluster.address(), 1), {}, 1);
 
   std::string other_name = cluster.address();
@@ -176,7 +198,7 @@ TEST_F(Etcd, ChecksCertificates) {
   expect_refusal(other_name, "localhost");
   unsetenv("ETCDCTL_CERT");
   unsetenv("ETCDCTL_KEY");
-  expect_refusal(cluster.address(), cluster.url(0));
+  expect_refusal(cluster.address(), "ETCDCTL_CERT");
   setenv("ETCDCTL_CACERT", cluster.file("stranger.pem").c_str(), 1);
   expect_refusal(cluster.address(), "certificate");
   setenv("ETCDCTL_CACERT", cluster.file("missing.pem").c_str(), 1);
@@ -186,15 +208,7 @@ TEST_F(Etcd, ChecksCertificates) {
 TEST_F(Etcd, LogsInWithAPassword) {
   EtcdCluster cluster(1);
   std::string version = swap(*open_witness(cluster.address(), 1), {}, 1);
-  order(cluster, "/v3/auth/user/add", R"({"name": "root", "password": "x"})");
-  order(cluster, "/v3/auth/role/add", R"({"name": "root"})");
-  order(cluster, "/v3/auth/user/grant", R"({"user": "root", "role": "root"})");
-  order(cluster, "/v3/auth/user/add", R"({"name": "me", "password": "open:sesame"})");
-  order(cluster, "/v3/auth/role/add", R"({"name": "lab"})");
-  order(cluster, "/v3/auth/role/grant",  // from "/lab/" to "/lab0"
-        R"({"name": "lab", "perm": {"permType": "READWRITE", "key": "L2xhYi8=", "range_end": "L2xhYjA="}})");
-  order(cluster, "/v3/auth/user/grant", R"({"user": "me", "role": "lab"})");
-  order(cluster, "/v3/auth/enable", "{}");
+  demand_logins(cluster);
 
   expect_refusal(cluster.address(), "user name is empty");
   setenv("ETCDCTL_USER", "me:open:sesame?", 1);
@@ -210,6 +224,41 @@ TEST_F(Etcd, LogsInWithAPassword) {
   cluster.kill(0);  // and with it the token
   cluster.start(0);
   swap(*witness, version, 4);
+}
+
+TEST_F(Etcd, SendsThePasswordOnlyToNamedMembers) {
+  const EtcdCluster cluster(1);
+  swap(*open_witness(cluster.address(), 1), {}, 1);
+  demand_logins(cluster);
+  setenv("ETCDCTL_USER", "me:open:sesame", 1);
+  for (const std::string& endpoints : {std::string(), cluster.host(0), "https://" + cluster.host(0)}) {
+    setenv("ETCDCTL_ENDPOINTS", endpoints.c_str(), 1);  // None of them allows a call without TLS.
+    expect_refusal(cluster.address(), "only to an address that the command names", false);
+  }
+  setenv("ETCDCTL_ENDPOINTS", ("a.example:1," + cluster.url(0)).c_str(), 1);
+  EXPECT_TRUE(read(*witness_opener({})(cluster.address(), 1)));
+}
+
+TEST_F(Etcd, LogsInBesideACertificateThatHasAName) {
+  const EtcdCluster cluster(1, true);
+  use_certificate(cluster);
+  const std::string version = swap(*open_witness(cluster.address(), 1), {}, 1);
+  demand_logins(cluster);
+  setenv("ETCDCTL_USER", "me:open:sesame", 1);
+  swap(*open_witness(cluster.address(), 1), version, 2);
+}
+
+TEST_F(Etcd, BeginsWithTheMemberThatHasAnsweredAnotherClient) {
+  const EtcdCluster cluster(1);
+  const EtcdAccess access;
+  const test::ReservedPort closed;
+  const EtcdAddress address(fmt::format("etcd://127.0.0.1:{},{}", closed.number(), cluster.host(0)));
+  read(*open_etcd_witness(address, 1, access));
+  cluster.program(0).pause();
+  EtcdAccess hasty = access;
+  hasty.grpc.timeout = std::chrono::milliseconds(50);
+  EXPECT_THAT([&] { open_etcd_witness(address, 2, hasty)->read(); },
+              ThrowsMessage<WitnessAway>(HasSubstr("does not answer: " + cluster.url(0))));
 }
 
 }  // namespace

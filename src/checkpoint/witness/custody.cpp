@@ -19,8 +19,9 @@ std::string normal_address(const std::string& address) {
 }  // namespace
 
 void Custody::inquire(const Inquiry& inquiry) {
+  is_start_ = inquiry.is_start;
   Patience patience(
-      communicator_, observer_,
+      communicator_, observer_, is_start_,
       inquiry.stored && inquiry.is_start
           ? "; if the run's witness is lost for good, give another as --witness, with --new-witness"
           : "");
@@ -29,8 +30,11 @@ void Custody::inquire(const Inquiry& inquiry) {
   if (first_key_ == 0) first_key_ = options_.witness.key;
   if (first_key_ == 0) first_key_ = options_.id != 0 ? options_.id : new_key();
   WitnessName name = inquiry.stored.value_or(WitnessName{"", first_key_});
+  int moves = 0;
   for (found_ = search(name, given, inquiry, patience); found_.seen.record && !found_.seen.speaks();) {
     name = found_.seen.record->moved_to.value();
+    if (++moves > most_moves)
+      throw InputError(fmt::format("the records in {} lead in a circle", name.address));
     found_ = search(name, given, inquiry, patience);
   }
   key_ = name.key;
@@ -80,7 +84,7 @@ Custody::Source Custody::search(const WitnessName& name, const std::string& give
 }
 
 bool Custody::has_changed() {
-  Patience patience(communicator_, observer_);
+  Patience patience(communicator_, observer_, is_start_);
   return found_.line->read(patience, true).version != found_.seen.version;
 }
 
@@ -89,7 +93,7 @@ std::optional<WitnessName> Custody::name() const {
 }
 
 void Custody::choose(const std::string& address) {
-  Patience patience(communicator_, observer_);
+  Patience patience(communicator_, observer_, is_start_);
   WitnessLine& line = line_to({address, key_});
   target_ = {&line, line.read(patience)};
 }
@@ -114,7 +118,7 @@ bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const 
   if (!take(found_, own, claims, [&](const NamedSave& saved) { return saved.order() == copied.order(); }))
     return false;
   // The user may have copied the old record to the new place, where old disks would find it.
-  Patience patience(communicator_, observer_);
+  Patience patience(communicator_, observer_, is_start_);
   WitnessLine& copy = line_to({target_.line->name().address, own.key});
   for (Testimony seen; (seen = copy.read(patience)).speaks();) copy.claim(patience, seen.version, own);
   return true;
@@ -124,7 +128,7 @@ bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const 
 bool Custody::take(Source& source, WitnessRecord& own, std::span<const std::uint64_t> claims,
                    const Judge& judge) {
   own.key = source.line->name().key;
-  for (Patience patience(communicator_, observer_);;) {
+  for (Patience patience(communicator_, observer_, is_start_);;) {
     if (const std::optional<WitnessRecord>& found = source.seen.record) {
       if (std::ranges::count(claims, found->claim) == 0 || !judge(found->saved)) return false;
       if (found->moved_to && found->moved_to != own.moved_to) return false;
@@ -138,7 +142,7 @@ bool Custody::take(Source& source, WitnessRecord& own, std::span<const std::uint
 }
 
 bool Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended) {
-  Patience patience(communicator_, observer_);
+  Patience patience(communicator_, observer_, /*is_start=*/false);
   return target_.line->name_save(patience, epoch, step, history, has_ended);
 }
 

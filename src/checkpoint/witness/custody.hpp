@@ -68,6 +68,7 @@ class Custody {
   std::uint64_t key_ = 0;
   Source found_;
   Source target_;  // The same, unless the record is to be made or to move.
+  bool is_start_ = true;
   bool offers_run_folder_ = false;
   bool is_displaced_ = false;
   std::string lost_;

@@ -20,9 +20,10 @@ constexpr Duration between_looks = milliseconds(50);
 
 }  // namespace
 
-Patience::Patience(Communicator& communicator, RunObserver& observer, std::string advice)
+Patience::Patience(Communicator& communicator, RunObserver& observer, bool is_start, std::string advice)
     : communicator_(communicator),
       observer_(observer),
+      is_start_(is_start),
       advice_(std::move(advice)),
       began_(communicator.scheduler().now()),
       limit_(communicator.impl().member.options().progress_timeout) {
@@ -44,7 +45,8 @@ void Patience::go_on(const std::string& why) {
     observer_.on_witness_away(why + advice_);
 }
 
-void Patience::after_failure(const std::string& why) {
+void Patience::after_failure(const std::string& why, bool is_refusal) {
+  if (is_refusal && is_start_) throw InputError(why);
   go_on(cause_ = why);
   Scheduler& scheduler = communicator_.scheduler();
   scheduler.sleep(std::clamp(limit_ - (scheduler.now() - began_), Duration(), pause_));
@@ -127,12 +129,14 @@ bool WitnessLine::attempt(Patience& patience, std::function<void()> body, Durati
   }
   if (!job->error) return true;
   std::string why;
+  bool is_refusal = false;
   try {
     std::rethrow_exception(job->error);
   } catch (const WitnessAway& away) {
     why = away.what();
+    is_refusal = dynamic_cast<const WitnessRefuses*>(&away) != nullptr;
   }
-  patience.after_failure(why);
+  patience.after_failure(why, is_refusal);
   return false;
 }
 

@@ -16,21 +16,22 @@ constexpr Duration renewal_period = std::chrono::seconds(5);
 class Patience {
  public:
   /// It ends before the peers would blame this process for the wait. `advice` follows each reason.
-  Patience(Communicator& communicator, RunObserver& observer, std::string advice = {});
+  Patience(Communicator& communicator, RunObserver& observer, bool is_start, std::string advice = {});
   Patience(const Patience&) = delete;
   Patience& operator=(const Patience&) = delete;
   ~Patience();
 
   /// Throws WitnessAway once it is over, and whatever ends the epoch.
   void go_on(const std::string& why);
-  /// Likewise, and waits a little before the next attempt.
-  void after_failure(const std::string& why);
+  /// Likewise, and waits a little before the next attempt. In a start, a refusal is an InputError.
+  void after_failure(const std::string& why, bool is_refusal);
   /// Of the last failure.
   const std::string& cause() const { return cause_; }
 
  private:
   Communicator& communicator_;
   RunObserver& observer_;
+  bool is_start_;
   std::string advice_;
   TimePoint began_;
   Duration limit_;

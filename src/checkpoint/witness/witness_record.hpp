@@ -20,6 +20,9 @@ struct NamedSave {
   std::pair<Epoch, Step> order() const { return {epoch, step}; }
 };
 
+/// Records that point to each other, as forged ones may, must not hold a reader for ever.
+constexpr int most_moves = 10'000;
+
 struct WitnessRecord {
   std::uint64_t key = 0;
   std::uint64_t claim = 0;  ///< A random number, since two sides of a cut can count the same epochs.

@@ -3,7 +3,7 @@
 #include "checkpoint/witness/witness_record.hpp"
 
 spikemux::Step spikemux::witnessed_step(WitnessName name, const decltype(WitnessOptions::open)& open) {
-  for (;;) {
+  for (int moves = 0; moves <= checkpoint::most_moves; ++moves) {
     const auto entry =
         (open ? open(name.address, name.key) : open_folder_witness(name.address, name.key))->read();
     const auto record =
@@ -12,4 +12,5 @@ spikemux::Step spikemux::witnessed_step(WitnessName name, const decltype(Witness
     if (!record->moved_to) return record->saved.step;
     name = *record->moved_to;
   }
+  throw WitnessAway("the records in " + name.address + " lead in a circle");
 }

@@ -16,7 +16,6 @@
 #include "launch/rank/steered_engine.hpp"
 #include "launch/rank/storage_report.hpp"
 #include "launch/system/files.hpp"
-#include "launch/witness/open_witness.hpp"
 #include "spikemux/trace.hpp"
 
 namespace spikemux::launch {
@@ -122,7 +121,7 @@ class RankRun {
     options.witness.memory = job_.memory.get();
     options.disk_budget = job_.settings.disk_budget;
     options.witness.open = [this](const std::string& address, std::uint64_t key) {
-      return monitor_.witness_watch().watch(open_witness(address, key), address);
+      return monitor_.witness_watch().watch(job_.witness.open(address, key), address);
     };
     if (steered_) steered_->adjust(options);
     Simulation& simulation = steered_ ? static_cast<Simulation&>(*steered_) : *engine_;

@@ -45,6 +45,10 @@ std::optional<std::string> endpoint_of(std::string_view entry) {
   return fmt::format("{}:{}", host, port);
 }
 
+std::string url_of(const std::string& endpoint, bool uses_tls) {
+  return (uses_tls ? "https://" : "http://") + endpoint;
+}
+
 }  // namespace
 
 EtcdAddress::EtcdAddress(std::string_view address) : text(address) {
@@ -67,8 +71,19 @@ EtcdAddress::EtcdAddress(std::string_view address) : text(address) {
   for (const std::string_view entry : split(parts.front(), ',')) {
     const std::optional<std::string> endpoint = endpoint_of(entry);
     if (!endpoint) throw unfit;
-    members.push_back(fmt::format("http{}://{}", uses_tls ? "s" : "", *endpoint));
+    members.push_back(url_of(*endpoint, uses_tls));
   }
+}
+
+std::vector<std::string> urls_of_endpoints(std::string_view list) {
+  std::vector<std::string> urls;
+  for (std::string_view entry : split(list, ',')) {
+    const bool uses_tls = !entry.starts_with("http://");
+    if (!uses_tls || entry.starts_with("https://")) entry.remove_prefix(entry.find("//") + 2);
+    if (entry.ends_with('/')) entry.remove_suffix(1);
+    if (const auto endpoint = endpoint_of(entry)) urls.push_back(url_of(*endpoint, uses_tls));
+  }
+  return urls;
 }
 
 }  // namespace spikemux::launch

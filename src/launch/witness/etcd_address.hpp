@@ -16,4 +16,7 @@ struct EtcdAddress {
   std::string prefix;                ///< It begins and ends with a slash.
 };
 
+/// The URLs in a list of etcdctl's endpoints. Only an entry that begins with http:// does without TLS.
+std::vector<std::string> urls_of_endpoints(std::string_view list);
+
 }  // namespace spikemux::launch

@@ -4,52 +4,34 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sodium.h>
 
+#include <algorithm>
 #include <cstdlib>
-#include <nlohmann/json.hpp>
 
 #include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-using nlohmann::json;
+// The fields of etcd's messages, from its rpc.proto and kv.proto.
+namespace field {
+constexpr unsigned header = 1;                                           // of every response
+constexpr unsigned key = 1, range_end = 2, new_value = 2;                // RangeRequest, PutRequest
+constexpr unsigned pairs = 2, value = 5;                                 // RangeResponse, KeyValue
+constexpr unsigned target = 2, its_key = 3, created = 5, its_value = 7;  // Compare, by default for equality
+constexpr unsigned compare = 1, success = 2, failure = 3;                // TxnRequest
+constexpr unsigned succeeded = 2, responses = 3;                         // TxnResponse
+constexpr unsigned range = 1, put = 2;                                   // RequestOp, ResponseOp
+constexpr unsigned name = 1, password = 2, token = 2;                    // Authenticate
+}  // namespace field
+constexpr std::uint64_t target_is_creation = 1, target_is_value = 3;
 
-std::string encoded(ByteView bytes) {
-  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), 0);
-  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
-                    bytes.size(), sodium_base64_VARIANT_ORIGINAL);
-  text.pop_back();
-  return text;
-}
-
-std::string encoded(std::string_view text) { return encoded(text_bytes(text)); }
-
-/// The value that a range's answer has for that key. The gateway leaves out what is empty.
-std::optional<std::string> value_in(const json& range, std::string_view key) {
-  for (const json& pair : range.value("kvs", json::array())) {
-    if (pair.at("key") != encoded(key)) continue;
-    const std::string text = pair.value("value", "");
-    std::string value(text.size(), 0);
-    std::size_t size = 0;
-    if (sodium_base642bin(reinterpret_cast<unsigned char*>(value.data()), value.size(), text.data(),
-                          text.size(), nullptr, &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0)
-      throw HttpFailure("its answer is not etcd's");
-    return value.substr(0, size);
+/// The value that a range's answer has for that key.
+std::optional<Protobuf> value_in(const Protobuf& range, std::string_view key) {
+  for (const Protobuf& pair : range.all(field::pairs)) {
+    if (pair[field::key].text() == key) return pair[field::value];
   }
   return {};
-}
-
-json parsed(const HttpClient::Answer& answer) {
-  json body = json::parse(answer.body, nullptr, false);
-  if (answer.status == 200) {
-    if (!body.contains("header")) throw HttpFailure("its answer is not etcd's");
-    return body;
-  }
-  std::string reason = body.contains("message") ? body["message"].get<std::string>() : answer.body;
-  std::erase_if(reason, [](char letter) { return letter < ' ' || letter > '~'; });
-  throw HttpFailure(fmt::format("{:.200} (status {})", reason, answer.status));
 }
 
 class EtcdWitness final : public Witness {
@@ -57,86 +39,120 @@ class EtcdWitness final : public Witness {
   EtcdWitness(EtcdAddress address, std::uint64_t key, EtcdAccess access)
       : address_(std::move(address)),
         access_(std::move(access)),
-        http_(access_.http),
+        grpc_(access_.grpc),
         record_(fmt::format("{}spikemux-witness-{:016x}/", address_.prefix, key)) {}
 
   // A range is linearizable unless it asks for less, so a member without a quorum does not answer it.
   std::optional<Entry> read() override {
-    const json range = {{"key", encoded(content_key_)}, {"range_end", encoded(version_key_ + '\0')}};
-    return ask("/v3/kv/range", range, [&](const json& answer) -> std::optional<Entry> {
+    const Protobuf range =
+        Protobuf().with(field::key, content_key_).with(field::range_end, version_key_ + '\0');
+    return ask("Range", range, [&](const Protobuf& answer) -> std::optional<Entry> {
       const auto version = value_in(answer, version_key_);
       if (!version) return {};
-      const std::string content = value_in(answer, content_key_).value_or("");
-      return Entry{*version, {text_bytes(content).begin(), text_bytes(content).end()}};
+      return Entry{version->text(), value_in(answer, content_key_).value_or(Protobuf()).bytes()};
     });
   }
 
   std::optional<std::string> swap(const std::optional<std::string>& from, ByteView content) override {
     const std::string version = fmt::format("{:016x}{:016x}", random_id(), random_id());
-    const json key = {{"key", encoded(version_key_)}};
-    json condition = from ? json{{"target", "VALUE"}, {"value", encoded(*from)}}
-                          : json{{"target", "CREATE"}, {"create_revision", "0"}};
-    condition.update(key);
-    condition["result"] = "EQUAL";
-    const auto put = [](const std::string& name, ByteView value) {
-      return json{{"request_put", {{"key", encoded(name)}, {"value", encoded(value)}}}};
+    Protobuf condition = from ? Protobuf().with(field::target, target_is_value).with(field::its_value, *from)
+                              : Protobuf().with(field::target, target_is_creation).with(field::created, 0);
+    const auto put = [](const std::string& key, ByteView value) {
+      return Protobuf().with(field::put,
+                             Protobuf().with(field::key, key).with(field::new_value, Protobuf(value)));
     };
-    const json transaction = {
-        {"compare", json::array({condition})},
-        {"success", json::array({put(version_key_, text_bytes(version)), put(content_key_, content)})},
-        {"failure", json::array({{{"request_range", key}}})}};
+    const Protobuf transaction =
+        Protobuf()
+            .with(field::compare, condition.with(field::its_key, version_key_))
+            .with(field::success, put(version_key_, text_bytes(version)))
+            .with(field::success, put(content_key_, content))
+            .with(field::failure, Protobuf().with(field::range, Protobuf().with(field::key, version_key_)));
     // A member that did not answer may have passed the request on.
-    const bool has_worked = ask("/v3/kv/txn", transaction, [&](const json& answer) {
-      return answer.value("succeeded", false) ||
-             value_in(answer.at("responses").at(0).at("response_range"), version_key_) == version;
+    const bool has_worked = ask("Txn", transaction, [&](const Protobuf& answer) {
+      return answer.number(field::succeeded) != 0 ||
+             value_in(answer[field::responses][field::range], version_key_).value_or(Protobuf()).text() ==
+                 version;
     });
     return has_worked ? std::optional(version) : std::nullopt;
   }
 
  private:
   template <class Reader>
-  std::invoke_result_t<Reader, json> ask(const char* path, const json& request, const Reader& reader) {
+  std::invoke_result_t<Reader, Protobuf> ask(const char* method, const Protobuf& request,
+                                             const Reader& reader) {
+    const std::size_t first = *access_.answering, count = address_.members.size();
     std::vector<std::string> reasons;
-    for (; reasons.size() < address_.members.size(); member_ = (member_ + 1) % address_.members.size()) {
-      const std::string& member = address_.members[member_];
+    std::string remedy;
+    for (std::size_t at = first; at < first + count; ++at) {
+      const std::string& member = address_.members[at % count];
       try {
-        return reader(ask_member(member, path, request.dump()));
-      } catch (const HttpFailure& failure) {
+        const Protobuf answer = ask_member(member, method, request);
+        if (answer.all(field::header).empty()) throw FormatError("it has no header");
+        *access_.answering = at % count;
+        return reader(answer);
+      } catch (const GrpcFailure& failure) {
         reasons.push_back(fmt::format("{}: {}", member, failure.what()));
-      } catch (const json::exception&) {
+        if (remedy.empty()) remedy = remedy_for(failure, member);
+      } catch (const FormatError&) {
         reasons.push_back(fmt::format("{}: its answer is not etcd's", member));
       }
     }
-    throw WitnessAway(
-        fmt::format("the witness {} does not answer: {}", address_.text, fmt::join(reasons, "; ")));
+    const std::string why = fmt::to_string(fmt::join(reasons, "; "));
+    if (remedy.empty())
+      throw WitnessAway(fmt::format("the witness {} does not answer: {}", address_.text, why));
+    throw WitnessRefuses(fmt::format("the witness {} cannot be used: {}; {}", address_.text, why, remedy));
   }
 
-  json ask_member(const std::string& member, const char* path, const std::string& request) {
+  Protobuf ask_member(const std::string& member, const char* method, const Protobuf& request) {
+    const std::string url = fmt::format("{}/etcdserverpb.KV/{}", member, method);
+    if (!may_log_in(member)) return grpc_.call(url, request);
     if (token_) {
-      const auto answer = http_.post(member + path, request, *token_);
-      // etcd refuses a token after some minutes, and when its users change.
-      if (answer.status != 400 && answer.status != 401) return parsed(answer);
-      token_.reset();
+      try {
+        return grpc_.call(url, request, *token_);
+      } catch (const GrpcFailure& failure) {
+        // etcd refuses a token after some minutes, and when its users change. Its versions differ in the
+        // code.
+        if (failure.status == GrpcFailure::none || failure.status == GrpcFailure::unavailable) throw;
+        token_.reset();
+      }
     }
-    if (!access_.user.empty()) token_ = log_in(member);
-    return parsed(http_.post(member + path, request, token_.value_or("")));
+    token_ = log_in(member);
+    return grpc_.call(url, request, *token_);
   }
 
-  std::string log_in(const std::string& member) {
-    const json request = {{"name", access_.user}, {"password", access_.password}};
-    const auto answer = http_.post(member + "/v3/auth/authenticate",
-                                   request.dump(-1, ' ', false, json::error_handler_t::replace));
-    if (answer.body.find("authentication is not enabled") != std::string::npos) return "";
-    return parsed(answer).at("token");
+  bool may_log_in(const std::string& member) const {
+    return !access_.user.empty() && std::ranges::count(access_.named, member) > 0;
+  }
+
+  std::string log_in(const std::string& member) try {
+    const Protobuf request =
+        Protobuf().with(field::name, access_.user).with(field::password, access_.password);
+    return grpc_.call(member + "/etcdserverpb.Auth/Authenticate", request)[field::token].text();
+  } catch (const GrpcFailure& failure) {
+    if (std::string_view(failure.what()).ends_with("authentication is not enabled")) return "";
+    throw;
+  }
+
+  /// Empty for a failure that may pass by itself.
+  std::string remedy_for(const GrpcFailure& failure, const std::string& member) const {
+    if (failure.is_of_certificate) return "check ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY";
+    if (failure.status == GrpcFailure::unimplemented) return "give the address of etcd's port for clients";
+    if (failure.status != GrpcFailure::invalid_argument && failure.status != GrpcFailure::permission_denied)
+      return {};
+    if (!access_.user.empty() && !may_log_in(member)) {
+      return "your password goes only to an address that the command names, so if you trust this one, give "
+             "it as "
+             "--witness, or list its members in ETCDCTL_ENDPOINTS";
+    }
+    return "set ETCDCTL_USER and ETCDCTL_PASSWORD to a user who may read and write below " + address_.prefix;
   }
 
   EtcdAddress address_;
   EtcdAccess access_;
-  HttpClient http_;
+  GrpcClient grpc_;
   std::string record_;
   std::string version_key_ = record_ + "version";
   std::string content_key_ = record_ + "content";
-  std::size_t member_ = 0;
   std::optional<std::string> token_;
 };
 
@@ -148,11 +164,12 @@ std::string variable(const char* name) {
 }  // namespace
 
 EtcdAccess etcd_access_from_environment() {
-  EtcdAccess access{.http = {.authority = variable("ETCDCTL_CACERT"),
+  EtcdAccess access{.grpc = {.authority = variable("ETCDCTL_CACERT"),
                              .certificate = variable("ETCDCTL_CERT"),
                              .key = variable("ETCDCTL_KEY")},
                     .user = variable("ETCDCTL_USER"),
-                    .password = variable("ETCDCTL_PASSWORD")};
+                    .password = variable("ETCDCTL_PASSWORD"),
+                    .named = urls_of_endpoints(variable("ETCDCTL_ENDPOINTS"))};
   if (const auto colon = access.user.find(':'); colon != std::string::npos && access.password.empty()) {
     access.password = access.user.substr(colon + 1);
     access.user.resize(colon);

@@ -1,9 +1,11 @@
 """For tests of a run's witness. A Cluster gets its own in the lab's folder, where the secret is."""
 
+import json
 import os
 import re
 import shutil
 import subprocess
+import urllib.request
 
 import pytest
 from cluster import Cluster, kill_all
@@ -104,13 +106,27 @@ def start_etcd(lab):
     clients, peers = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
     words = (
         f"--listen-client-urls={clients} --advertise-client-urls={clients} --listen-peer-urls={peers} "
-        f"--initial-advertise-peer-urls={peers} --initial-cluster=default={peers}"
+        f"--initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --bcrypt-cost=4"
     )
     with (lab.path / "etcd.log").open("w") as log:
         server = subprocess.Popen([program, *words.split()], cwd=lab.path, env={}, stdout=log, stderr=log)
     lab.enter_context(server)
     lab.callback(server.kill)
     return f"etcd://127.0.0.1:{port}/runs"
+
+
+def demand_etcd_logins(address):
+    """Gives the variables with which a command logs in."""
+    url = address.replace("etcd:", "http:").removesuffix("/runs")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for path, request in {
+        "user/add": {"name": "root", "password": "sesame"},
+        "role/add": {"name": "root"},
+        "user/grant": {"user": "root", "role": "root"},
+        "enable": {},
+    }.items():
+        opener.open(f"{url}/v3/auth/{path}", json.dumps(request).encode()).close()
+    return {"ETCDCTL_USER": "root", "ETCDCTL_PASSWORD": "sesame"}
 
 
 def begin(lab, disks, *options):

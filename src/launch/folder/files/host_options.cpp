@@ -1,6 +1,7 @@
 #include "launch/folder/files/host_options.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -91,8 +92,17 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) try {
       return {};
     }
   }
+  if (!given.hosts.empty() && given.hosts.find(',') == std::string::npos) return given;
+  // Its owner would choose whom the command calls, and which of the user's files it reads as the secret.
+  if (const auto status = examine(files.front()); status && status->st_uid != geteuid()) {
+    throw InputError(fmt::format(
+        "{} is another user's; give --hosts, --host-index and --secret-file, or --hosts localhost for "
+        "this machine alone",
+        files.front().string()));
+  }
   if (given.hosts.empty()) given.hosts = earlier->hosts;
-  if (given.secret_file.empty()) given.secret_file = earlier->secret_file;
+  given.is_secret_recalled = given.secret_file.empty();
+  if (given.is_secret_recalled) given.secret_file = earlier->secret_file;
   return given;
 } catch (const ReadFailure& failure) {
   const bool is_alone = !given.hosts.empty() && given.hosts.find(',') == std::string::npos;

@@ -17,13 +17,14 @@ struct HostOptions {
   std::string hosts;
   std::optional<Machine> index;
   Path secret_file;
+  bool is_secret_recalled = false;  ///< The folder has named it, and not the command.
 };
 
 /// Throws InputError unless they have all that a list of `count` machines needs.
 void require_whole(const HostOptions& host_options, Machine count);
 
 /// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
-/// wrote goes on alone.
+/// wrote goes on alone. Throws InputError in place of taking another user's list or secret.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
 /// For a command without --hosts. Throws InputError if the folder has lost the file that would give them.

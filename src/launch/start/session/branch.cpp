@@ -155,10 +155,10 @@ bool is_origin(const Request& request, const std::optional<Manifest>& there, con
 
 /// 0 if the origin has no witness. A copy of a run can be branched where its witness is out of reach, unless
 /// its machine may have been evicted.
-Step step_by_witness_of(const Path& folder, const Manifest& manifest) {
+Step step_by_witness_of(const Path& folder, const Manifest& manifest, const Request& request) {
   const std::optional<WitnessName> witness = stored_steps(*make_system_disk(), folder).witness;
   try {
-    return witness ? witnessed_step(*witness, open_witness) : 0;
+    return witness ? witnessed_step(*witness, witness_opener(request.named_witness())) : 0;
   } catch (const WitnessAway& away) {
     const std::string doubt =
         fmt::format("{} may have been saved further on other disks: {}", folder.string(), away.what());
@@ -255,7 +255,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   const auto disk = make_system_disk();
   require_own_label(folder_);
   require_saved_end(folder_, manifest_, last_step);
-  const Step witnessed = request.consent.lost_steps ? 0 : step_by_witness_of(folder_, manifest_);
+  const Step witnessed = request.consent.lost_steps ? 0 : step_by_witness_of(folder_, manifest_, request);
   if (const std::optional<Step> step = request.from_step) {
     if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
       throw InputError(

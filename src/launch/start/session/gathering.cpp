@@ -12,7 +12,7 @@
 
 namespace spikemux::launch {
 
-OriginState survey_origin(const Path& origin, Rank members) {
+OriginState survey_origin(const Path& origin, Rank members, const std::string& named_witness) {
   OriginState state{.folder = absolute(origin).string()};
   try {
     const std::optional<Manifest> manifest = readable_manifest(origin);
@@ -21,7 +21,7 @@ OriginState survey_origin(const Path& origin, Rank members) {
     if (steps.epoch != 0) state.saved = steps.saved;
     state.is_only_disk = steps.disks == 1;
     if (manifest && settings_from(manifest->options).evict_after && steps.witness)
-      state.witnessed = witnessed_step(*steps.witness, open_witness);
+      state.witnessed = witnessed_step(*steps.witness, witness_opener(named_witness));
   } catch (const WitnessAway&) {  // The branch command has told of that.
   } catch (const Error& error) {
     if (members == 1) throw;

@@ -7,7 +7,7 @@
 namespace spikemux::launch {
 
 /// A folder that cannot be read counts as absent, if other `members` may make up for it.
-OriginState survey_origin(const Path& origin, Rank members);
+OriginState survey_origin(const Path& origin, Rank members, const std::string& named_witness);
 
 class Gathering {
  public:

@@ -36,6 +36,8 @@ struct Request {
 
   /// Whether a script drives the run, from this machine or another.
   bool is_served() const { return slice_steps > 0 || script_run != 0; }
+  /// The command's own --witness, if it has one. A stored or inherited one is never among its options.
+  std::string named_witness() const { return options.contains("witness") ? options.at("witness") : ""; }
 };
 
 /// The command that goes on with the request's run, without any options for several machines.

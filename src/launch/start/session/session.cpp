@@ -19,6 +19,7 @@
 #include "launch/status/starting_job.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
+#include "launch/witness/open_witness.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -269,6 +270,12 @@ Settings Session::own_settings() const {
   Settings settings = settings_from(options);
   if (group_.role == Role::rank) settings.evict_after.reset();  // a stored one, from a run with --hosts
   return settings;
+}
+
+Options Session::unstored_options() const {
+  Options options = has_stored_options_ ? Options() : given_options_;
+  if (gets_password(request_.named_witness())) options["witness"] = request_.named_witness();
+  return options;
 }
 
 std::string Session::describe_saved() const try {

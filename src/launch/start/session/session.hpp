@@ -47,7 +47,7 @@ class Session {
   /// Tells the user of `outcome`, and how to go on from it.
   void tell(const Outcome& outcome, const std::string& further_advice = {}) const;
   /// The request's options, for as long as a plain `resume` would not have them.
-  Options unstored_options() const { return has_stored_options_ ? Options() : given_options_; }
+  Options unstored_options() const;
   /// The ranks have loaded their state, or the run has started without this machine. So the user's word must
   /// not carry over to later losses.
   void note_recovery() {
@@ -106,6 +106,7 @@ class Session {
   std::atomic<bool> has_model_{
       false};  ///< In the job. Another thread may end the command while it is loaded.
   Options given_options_;
+  std::string named_witness_ = request_.named_witness();  ///< See witness_opener().
   std::atomic<bool> has_stored_options_{false};
   std::atomic<bool> has_recovered_{false};
   MemberState state_{History::blank(1)};

@@ -18,6 +18,7 @@
 #include "launch/start/session/witness_choice.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
+#include "launch/witness/open_witness.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -100,8 +101,9 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
       say("no other machine answers, and the run in this folder needs none");
       return ending;
     }
-    startup.wait_for_terms([&](const Path& origin) { return survey_origin(origin, group_.members); },
-                           std::bind_front(&Session::stay_outside, this));
+    startup.wait_for_terms(
+        [&](const Path& origin) { return survey_origin(origin, group_.members, named_witness_); },
+        std::bind_front(&Session::stay_outside, this));
     lock_probe_.reset();
     take_terms(startup);
   } catch (const InputError& error) {
@@ -128,7 +130,7 @@ void Session::stay_outside(const Manifest& run) {
 FolderState Session::survey_folder() {
   OriginState origin{.lacks_command = !stored_};
   if (const Path path = origin_to_judge(); !path.empty()) {
-    origin = survey_origin(path, group_.members);
+    origin = survey_origin(path, group_.members, named_witness_);
     origin.is_resumed = !wanted_ || !found_no_run_;
     // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
     origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&
@@ -203,6 +205,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (terms.refusal.empty() && !request_.is_served()) terms.refusal = terms.doubt;
     if (!terms.refusal.empty()) terms.manifest.reset();
     terms.origin = group_.member;
+    terms.named_witness = request_.named_witness();
     Terms encoded = terms.encode();
     if (terms.manifest && group_.role == Role::launcher) {
       const Machine spares = settings_from(terms.manifest->options).spares;
@@ -242,6 +245,10 @@ void Session::take_terms(Startup& startup) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
   }
+  // A machine that comes back joins the others' command. But a folder that gave the secret chose these
+  // others.
+  if (named_witness_.empty() && !request_.host_options.is_secret_recalled)
+    named_witness_ = terms.named_witness;
   begun_ = startup.state().begun;
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   if (epoch_at_terms_) {
@@ -395,6 +402,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     job_.scripts_return = std::make_shared<ScriptsReturn>(request_.script_place, request_.asked_entries);
   job_.witness =
       witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
+  job_.witness.open = witness_opener(named_witness_);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
   job_.largest_live_share = largest_live_share(job_.model, job_.settings, group_);

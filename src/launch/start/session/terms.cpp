@@ -200,6 +200,7 @@ Terms RunTerms::encode() const {
   writer.put(saved);
   writer.put(logged);
   writer.array(refusal);
+  writer.array(named_witness);
   return terms;
 }
 
@@ -207,7 +208,7 @@ RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
   return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
           reader.get<Epoch>(),  reader.get<Step>(),    reader.get<Step>(),
-          reader.text()};
+          reader.text(),        reader.text()};
 }
 
 }  // namespace spikemux::launch

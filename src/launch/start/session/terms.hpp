@@ -67,6 +67,7 @@ struct RunTerms {
   Step saved = 0;                    ///< Likewise.
   Step logged = 0;                   ///< Where the longest log of a script ends.
   std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
+  std::string named_witness = {};    ///< By the leader's command.
   std::string doubt = {};            ///< See doubt_of(). Not sent.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
