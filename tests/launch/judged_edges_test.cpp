@@ -15,7 +15,7 @@ launch::Manifest judged_again(const std::string& edges) {
   write_file(folder.path() / "as_read.csv", "source,target,weight,delay\n1,2,3,4\n");
   write_file(folder.path() / launch::model_name, model_with("edges_0.csv"));
   launch::Manifest manifest = {.files = {{"edges_0.csv"}}, .salt = 0, .judged_for = 3};
-  EXPECT_TRUE(conversion::needs_judgement(manifest));
+  EXPECT_FALSE(manifest.is_judged());
   conversion::add_mistakes(folder.path(), {toml::parse(model_with("as_read.csv")), folder.path()}, manifest);
   return manifest;
 }

@@ -162,7 +162,7 @@ Manifest judged(const Path& folder, Manifest manifest) {
 Manifest judged(const Path& folder, const Path& copy, Manifest manifest) {
   if (manifest.is_earlier()) {
     judge(folder, copy, manifest);
-  } else if (needs_judgement(manifest)) {
+  } else if (!manifest.is_judged()) {
     add_mistakes(folder, {sim::load_document(copy / manifest.name_of(launch::model_name), {}), copy},
                  manifest);
   }

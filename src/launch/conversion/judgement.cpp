@@ -10,6 +10,7 @@
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
+#include "launch/conversion/mistakes_of_0_10_0.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/status/report_file.hpp"
@@ -478,6 +479,35 @@ void add_mistakes_of_0_9_0(const Path& folder, const StoredText& text, Manifest&
     add_reason(reason, true, manifest);
 }
 
+bool may_have_mistakes_up_to_0_9_0(const Manifest& manifest) {
+  if (manifest.judged_for == 4) return manifest.has_changes() || manifest.origin;
+  return manifest.judged_for < 4 && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
+}
+
+void add_mistakes_up_to_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+  if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
+  if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
+  if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
+  if (manifest.judged_for > 0 && manifest.judged_for < 4) add_skipped_edge_text(folder, text, manifest);
+  if (manifest.judged_for < 4) add_mistakes_of_branches(folder, text, manifest);
+  if (manifest.judged_for == 4) add_mistakes_of_0_9_0(folder, text, manifest);
+}
+
+bool has_touched(const ModelMistake& mistake, const StoredText& text, const Manifest& manifest) try {
+  return mistake.has_touched(text, manifest);
+} catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
+  return false;
+}
+
+void add_mistakes_of_0_10_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+  const Manifest stored = manifest;
+  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
+  for (const ModelMistake& mistake : mistakes_of_0_10_0()) {
+    const bool is_origins = origin && origin->earlier_results.find(mistake.reason) != std::string::npos;
+    if (is_origins || has_touched(mistake, text, stored)) add_reason(mistake.reason, true, manifest);
+  }
+}
+
 }  // namespace
 
 void add_reasons_of(const Manifest& other, Manifest& manifest) {
@@ -495,18 +525,9 @@ Positions doubtful_gains(const Path& folder, const Manifest& manifest, const sim
   return found;
 }
 
-bool needs_judgement(const Manifest& manifest) {
-  if (manifest.judged_for == 4) return manifest.has_changes() || manifest.origin;
-  return !manifest.is_judged() && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
-}
-
 void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
-  if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
-  if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
-  if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
-  if (manifest.judged_for > 0 && manifest.judged_for < 4) add_skipped_edge_text(folder, text, manifest);
-  if (manifest.judged_for < 4) add_mistakes_of_branches(folder, text, manifest);
-  if (manifest.judged_for == 4) add_mistakes_of_0_9_0(folder, text, manifest);
+  if (may_have_mistakes_up_to_0_9_0(manifest)) add_mistakes_up_to_0_9_0(folder, text, manifest);
+  if (manifest.judged_for <= 5) add_mistakes_of_0_10_0(folder, text, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -9,10 +9,7 @@
 
 namespace spikemux::conversion {
 
-/// False if run.json alone shows that there is nothing to add.
-bool needs_judgement(const launch::Manifest& manifest);
-
-/// Gives a manifest that needs it its `quirks`, and adds to its `earlier_results`. It only reads `folder`.
+/// Gives a manifest that is not yet judged its `quirks`, and adds to its `earlier_results`. It only reads `folder`.
 /// Throws InputError if `text` is not the run's model.
 void add_mistakes(const Path& folder, const StoredText& text, launch::Manifest& manifest);
 

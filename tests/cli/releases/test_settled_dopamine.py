@@ -25,7 +25,7 @@ def test_a_touched_run_can_be_read_and_goes_on_only_when_accepted(lab, name):
     longer = lab.call("spikes", name).stdout
     assert longer.startswith(stored) and longer != stored
     manifest = manifest_of(lab.path / name)
-    assert manifest["judged_for"] == 5 and REASON in manifest["earlier_results"]
+    assert manifest["judged_for"] >= 5 and REASON in manifest["earlier_results"]
 
 
 @pytest.mark.parametrize("name", ["unchanged", "unchanged-branch"])
