@@ -481,7 +481,8 @@ void add_mistakes_of_0_9_0(const Path& folder, const StoredText& text, Manifest&
 
 bool may_have_mistakes_up_to_0_9_0(const Manifest& manifest) {
   if (manifest.judged_for == 4) return manifest.has_changes() || manifest.origin;
-  return manifest.judged_for < 4 && (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
+  return manifest.judged_for < 4 &&
+         (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
 }
 
 void add_mistakes_up_to_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {

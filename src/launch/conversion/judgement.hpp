@@ -9,8 +9,8 @@
 
 namespace spikemux::conversion {
 
-/// Gives a manifest that is not yet judged its `quirks`, and adds to its `earlier_results`. It only reads `folder`.
-/// Throws InputError if `text` is not the run's model.
+/// Gives a manifest that is not yet judged its `quirks`, and adds to its `earlier_results`. It only reads
+/// `folder`. Throws InputError if `text` is not the run's model.
 void add_mistakes(const Path& folder, const StoredText& text, launch::Manifest& manifest);
 
 /// Adds what another machine has found, and its user has accepted. It may see origins that this one does not.

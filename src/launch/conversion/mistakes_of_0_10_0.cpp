@@ -2,10 +2,16 @@
 
 #include <vector>
 
+#include "launch/conversion/earlier_counts.hpp"
+
 namespace spikemux::conversion {
 
 std::span<const ModelMistake> mistakes_of_0_10_0() {
-  static const std::vector<ModelMistake> mistakes = {};
+  static const std::vector<ModelMistake> mistakes = {
+      {"in releases 0.8.0 to 0.10.0, a resume or branch of a model with such small weights lost spikes to "
+       "parrots",
+       may_have_cut_counts},
+  };
   return mistakes;
 }
 

@@ -8,6 +8,11 @@
 
 namespace spikemux::sim {
 
+bool spikes_give_input(const Model& model) {
+  return std::ranges::none_of(
+      model.projections, [&](const Projection& each) { return has_trace(model.synapse_types[each.type]); });
+}
+
 ByteView take_weights_and_state(const Model& model, SourceId neuron, ByteReader& in) {
   const ByteView weights = in.raw(in.count(sizeof(double)) * sizeof(double));
   SavedNeuron::read(population_of(model, neuron).shape(), in);
@@ -31,11 +36,12 @@ StoredNeuron::StoredNeuron(const Model& model, SourceId neuron, ByteView item) {
   ByteReader in(item);
   weights = take_weights_and_state(model, neuron, in);
   take_pending_input(population_of(model, neuron).ports, in);
+  const bool has_traces = !spikes_give_input(model);
   traces = in.rest();
-  read_traces(model, in);
+  if (has_traces) read_traces(model, in);
   traces = traces.first(traces.size() - in.rest().size());
   modulations = Modulations::take_stored(model, neuron, in);
-  history = in.rest();
+  (has_traces ? history : in_flight) = in.rest();
 }
 
 void StoredNeuron::copy_weights(std::span<double> into) const {

@@ -9,18 +9,22 @@
 
 namespace spikemux::sim {
 
+/// Whether the model's pending input follows from its last spikes. Its items then hold those, and no traces.
+bool spikes_give_input(const Model& model);
+
 /// Points into the item.
 struct StoredNeuron {
-  /// For a model with learning synapses. Throws FormatError.
+  /// Throws FormatError.
   StoredNeuron(const Model& model, SourceId neuron, ByteView item);
 
   /// Throws FormatError unless the list is as long as `into`.
   void copy_weights(std::span<double> into) const;
 
   ByteView weights;
-  ByteView traces;       ///< Of the neuron as a source: see read_traces().
+  ByteView traces;       ///< Of the neuron as a source: see read_traces(). Empty if the model has none.
   ByteView modulations;  ///< For Modulations::load().
   ByteView history;      ///< For SpikeHistory::load(). Empty if there are no weights.
+  ByteView in_flight;    ///< For SpikesInFlight::read(). Empty if the item has sums in their place.
 };
 
 /// Takes all that comes before an item's pending input from `in`, and returns the weights.

@@ -42,11 +42,6 @@ void unpack(ByteView bytes, std::vector<Volley>& into) {
 
 }  // namespace
 
-bool spikes_give_input(const Model& model) {
-  return std::ranges::none_of(
-      model.projections, [&](const Projection& each) { return has_trace(model.synapse_types[each.type]); });
-}
-
 SpikesInFlight::SpikesInFlight(const Model& model, Worker workers) : lists_(workers) {
   if (!spikes_give_input(model) && std::ranges::none_of(model.synapse_types, learns)) return;
   struct Edge {

@@ -9,13 +9,11 @@
 #include <vector>
 
 #include "simulator/model/model.hpp"
+#include "simulator/replay/stored_neuron.hpp"
 #include "spikemux/bytes.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::sim {
-
-/// Whether the model's pending input follows from its last spikes.
-bool spikes_give_input(const Model& model);
 
 /// Whether such a synapse still tells what its source's last spike has delivered.
 inline bool can_pass_again(const SynapseTypeSpec& type) { return learns(type) || !has_trace(type); }

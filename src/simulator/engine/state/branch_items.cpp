@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/engine/state/stored_input.hpp"
@@ -42,11 +43,7 @@ std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placem
        nth < placement.count_below(communicator.rank(), model_.origin->model.neurons()); ++nth) {
     const SourceId id = placement.source_at(communicator.rank(), nth);
     saved_.read(id, item);
-    ByteReader in(item);
-    in.array<double>();
-    const NeuronShape shape = population_of(model_, id).shape();
-    SavedNeuron::read(shape, in);
-    take_pending_input(shape.ports, in);
+    ByteReader in(StoredNeuron(model_.origin->model, id, item).in_flight);
     if (!in.empty()) own.load(0, id, now, in);
   }
   return all_volleys(communicator, own.list(now));
@@ -73,7 +70,7 @@ void BranchItems::read(SourceId neuron, Bytes& item) {
 
   synapses_ ? StoredInput::save_nothing(shape.ports, out) : out.raw(take_pending_input(shape.ports, in));
   if (!spikes_give_input(model_)) copy_traces(neuron, in, out);
-  // No Modulations stand between, since nothing learns onto a volume_transmitter.
+  if (is_transmitter(model_.origin->model, neuron)) out.array(in.view());
   if (rewired_ && rewired_->begins_to_keep_spikes(neuron)) out.varint(0);
   if (has_traces_ || !synapses_) out.raw(in.rest());
 }

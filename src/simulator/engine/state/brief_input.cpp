@@ -76,9 +76,7 @@ BriefInput::BriefInput(Network& network, DrawnDelivery* drawn, Communicator& com
   });
 }
 
-StoredInput BriefInput::stored(PortInputs& input, Port port) const {
-  return {network_.geometry(), network_.grid(), network_.model().sum_keys, input[port]};
-}
+StoredInput BriefInput::stored(PortInputs& input, Port port) const { return {network_, input[port]}; }
 
 std::size_t BriefInput::turn_to(Worker worker, std::uint32_t position) {
   const InputGeometry& geometry = network_.geometry();

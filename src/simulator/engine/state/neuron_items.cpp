@@ -16,8 +16,7 @@ NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, P
       individual_(individual),
       keeps_spikes_(spikes_give_input(network.model())),
       scratch_(workers.size()) {
-  for (Port port = 0; port < input.size(); ++port)
-    stored_input_.emplace_back(network.geometry(), network.grid(), network.model().sum_keys, input[port]);
+  for (Port port = 0; port < input.size(); ++port) stored_input_.emplace_back(network, input[port]);
 }
 
 bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, BriefInput* brief) {

@@ -63,11 +63,13 @@ double* OriginSynapses::planes_of(Step arrival, bool inhibitory, Sums& sums) con
 
 void OriginSynapses::add_input(SourceId neuron, ByteReader& saved,
                                std::vector<std::vector<StepInput>>& inputs) const {
-  std::vector<Sums> sums(population_of(origin_, neuron).ports);
+  const Population& population = population_of(origin_, neuron);
+  std::vector<Sums> sums(population.ports);
   for (Sums& own : sums) {
-    read_stored_sums(grid_, branch_.sum_keys.of_origin(), max_delay_steps, saved, [&](const StoredSum& sum) {
-      planes_of(step_ + sum.ahead, sum.inhibitory, own)[sum.plane] += sum.value;
-    });
+    read_stored_sums(grid_, branch_.sum_keys.of_origin(), *population.model, max_delay_steps, saved,
+                     [&](const StoredSum& sum) {
+                       planes_of(step_ + sum.ahead, sum.inhibitory, own)[sum.plane] += sum.value;
+                     });
   }
   // Only a model without learning has spikes in flight in a whole checkpoint.
   in_flight_.pass(neuron, step_, {}, [&](Port port, Step arrival, double weight) {
@@ -78,17 +80,18 @@ void OriginSynapses::add_input(SourceId neuron, ByteReader& saved,
 }
 
 void OriginSynapses::add_totals(SourceId neuron, Sums& sums, std::vector<StepInput>& inputs) const {
+  const NeuronModel& model = *population_of(origin_, neuron).model;
   std::map<Step, StepInput, std::greater<>> totals;
   for (const StepInput& input : inputs) totals[input.step] = input;
   for (auto& [arrival, planes] : sums) {
     double* inhibitory = &planes[grid_.planes()];
     double rest = 0;
     grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1, grid_.planes(), &rest);
-    if (!grid_.is_exact(0, planes.front()) ||
-        !grid_.is_exact(0, *inhibitory))  // No later step checks a total.
+    // No later step checks a total.
+    if (has_limited_sums(model) && !(grid_.is_exact(0, planes.front()) && grid_.is_exact(0, *inhibitory)))
       throw InputError(overflow_message(branch_, {arrival, neuron}));
     totals.try_emplace(arrival, StepInput{arrival})
-        .first->second.add(*population_of(origin_, neuron).model, planes.front(), *inhibitory, rest);
+        .first->second.add(model, planes.front(), *inhibitory, rest);
   }
   inputs.clear();
   for (const auto& [arrival, total] : totals) inputs.push_back(total);

@@ -68,8 +68,8 @@ void vouch_for_sums_from(double size, std::span<const KeyedRow> rows, std::span<
 
 std::uint8_t plane_bits_for(std::size_t planes) { return std::bit_width((planes - 1) | 1); }
 
-void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteReader& in,
-                      const std::function<void(const StoredSum&)>& take) {
+void read_stored_sums(const InputGrid& grid, SumKeys keys, const NeuronModel& neuron, Step max_delay,
+                      ByteReader& in, const std::function<void(const StoredSum&)>& take) {
   const unsigned shift = ahead_shift_for(grid, keys.own);
   const bool is_plain = grid.is_plain();
   std::vector<double> parts;
@@ -84,7 +84,8 @@ void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteR
     if (sum.value == 0) continue;
     // Earlier releases could save a plane that was no longer exact. That must stop even a run with more room.
     const bool fitted = had_more_room || (keys.own > 0 && std::abs(sum.value) < keys.limit);
-    if ((plane > 0 || !fitted) && !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
+    if (has_limited_sums(neuron) && (plane > 0 || !fitted) &&
+        !(std::abs(sum.value) < grid.plain().quanta()[plane] * 0x1p53)) {
       take({sum.ahead, sum.inhibitory, 0, sum.inhibitory ? -grid.limit() : grid.limit()});
       continue;
     }
@@ -109,9 +110,16 @@ void write_stored_sums(const InputGrid& grid, SumKeys keys, std::span<const Stor
   out.varint(0);
 }
 
-StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, SumKeys keys,
-                         PendingInput& input)
-    : geometry_(geometry), input_(input), grid_(grid), keys_(keys) {}
+StoredInput::StoredInput(const Network& network, PendingInput& input)
+    : network_(network),
+      geometry_(network.geometry()),
+      input_(input),
+      grid_(network.grid()),
+      keys_(network.model().sum_keys) {}
+
+const NeuronModel& StoredInput::neuron_at(std::uint32_t position) const {
+  return *population_of(network_.model(), network_.share().neurons()[position]).model;
+}
 
 void StoredInput::visit_rows(Worker worker, std::uint32_t tile,
                              const std::function<void(std::span<const SumRow>)>& visit) const {
@@ -143,7 +151,10 @@ bool StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
     for (const SumRow& row : rows) {
       keyed.emplace_back(key_of(grid_, keys_, row.cell), row.sums, key_scratch);
       if (row.cell.plane > 0) continue;  // The other planes carry into the first.
-      for (const double sum : std::span(row.sums, neurons.size())) is_exact &= grid_.is_exact(0, sum);
+      for (std::uint32_t nth = 0; nth < neurons.size(); ++nth) {
+        if (!grid_.is_exact(0, row.sums[nth])) [[unlikely]]
+          is_exact &= !has_limited_sums(neuron_at((tile << geometry_.tile_bits) + nth));
+      }
     }
     if (grid_.limit() > grid_.plain().limit()) vouch_for_sums_from(grid_.plain().limit(), keyed, neurons);
     save_rows(keyed, neurons);
@@ -164,7 +175,7 @@ void StoredInput::list(Worker worker, std::uint32_t tile, std::span<std::vector<
 }
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
-  read_stored_sums(grid_, keys_, geometry_.max_delay, in,
+  read_stored_sums(grid_, keys_, neuron_at(position), geometry_.max_delay, in,
                    [&](const StoredSum& sum) { add(worker, position, sum); });
 }
 

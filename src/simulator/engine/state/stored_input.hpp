@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/rows/network.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
@@ -20,9 +21,13 @@ struct StoredSum {
 /// The bits that a stored sum's key has for the plane, on a grid of so many.
 std::uint8_t plane_bits_for(std::size_t planes);
 
+/// Whether a grid's limit bounds the sums of such a neuron. The limit follows from the weights, in any units.
+/// A count of spikes has its own: it is exact far beyond max_multiplicity, at which the update stops the run.
+inline bool has_limited_sums(const NeuronModel& neuron) { return !neuron.counts_spikes; }
+
 /// Passes on each of a neuron's sums, as one of the grid's.
-void read_stored_sums(const InputGrid& grid, SumKeys keys, Step max_delay, ByteReader& in,
-                      const std::function<void(const StoredSum&)>& take);
+void read_stored_sums(const InputGrid& grid, SumKeys keys, const NeuronModel& neuron, Step max_delay,
+                      ByteReader& in, const std::function<void(const StoredSum&)>& take);
 
 /// Writes some that read_stored_sums() will pass on. They must be below the plain grid's limit.
 void write_stored_sums(const InputGrid& grid, SumKeys keys, std::span<const StoredSum> sums, ByteWriter& out);
@@ -30,7 +35,7 @@ void write_stored_sums(const InputGrid& grid, SumKeys keys, std::span<const Stor
 /// Of one port.
 class StoredInput {
  public:
-  StoredInput(const InputGeometry& geometry, const InputGrid& grid, SumKeys keys, PendingInput& input);
+  StoredInput(const Network& network, PendingInput& input);
 
   /// Fills `neurons`, which has an element for each of the tile's. Returns whether all sums are exact.
   bool save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const;
@@ -57,6 +62,9 @@ class StoredInput {
   void visit_rows(Worker worker, std::uint32_t tile,
                   const std::function<void(std::span<const SumRow>)>& visit) const;
 
+  const NeuronModel& neuron_at(std::uint32_t position) const;
+
+  const Network& network_;
   const InputGeometry& geometry_;
   PendingInput& input_;
   const InputGrid& grid_;

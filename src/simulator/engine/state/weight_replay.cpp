@@ -56,7 +56,6 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
                const Past& past, ReplaySources& sources, ReplayTargets& targets,
                LargeArray<double>& list_room) {
-  if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
   std::vector<Bytes> presents(workers.size());
   std::vector<Bytes> traces(workers.size());
@@ -74,7 +73,7 @@ void load_base(const Model& model, Network& network, Communicator& communicator,
     }
     targets.load(position, stored.history);
     sources.modulations().load(model, neuron, stored.modulations);
-    if (!is_in(past.stored & past.needed, neuron)) return;
+    if (stored.traces.empty() || !is_in(past.stored & past.needed, neuron)) return;
     ByteWriter(traces[worker]).put(neuron);
     ByteWriter(traces[worker]).raw(stored.traces);
   };

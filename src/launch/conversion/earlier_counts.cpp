@@ -1,0 +1,33 @@
+#include "launch/conversion/earlier_counts.hpp"
+
+#include <algorithm>
+
+#include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/replay/stored_neuron.hpp"
+
+namespace spikemux::conversion {
+namespace {
+
+bool has_counting_neurons(const toml::table& document) {
+  const toml::array* populations = document["population"].as_array();
+  return populations != nullptr &&
+         std::any_of(populations->begin(), populations->end(), [](const toml::node& each) {
+           const auto model = each.at_path("model");
+           return model == "parrot_neuron" || model == "volume_transmitter";
+         });
+}
+
+}  // namespace
+
+bool may_have_cut_counts(const StoredText& text, const launch::Manifest& manifest) {
+  if (!has_counting_neurons(text.document)) return false;
+  const sim::Model model = text.model(manifest.quirks);
+  if (sim::spikes_give_input(model) && !manifest.origin && !manifest.has_changes()) return false;  // no sums
+  const double limit = sim::InputGrid(model, sim::InputGrid::Extent::plain).limit();
+  return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
+    return population_of(model, each.targets.first).model->counts_spikes &&
+           limit <= std::max<double>(SumGrid::large_weights, each.sources.size);
+  });
+}
+
+}  // namespace spikemux::conversion
