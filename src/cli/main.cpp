@@ -1,6 +1,4 @@
 // Sets the process up, and turns an error into a message and an exit status.
-#include <cstdio>
-
 #include "cli/command_line.hpp"
 #include "cli/printing.hpp"
 #include "cli/questions.hpp"
@@ -22,7 +20,7 @@ int run_program(int count, char** words) try {
   launch::stop_with_parent();
   sim::use_vector_target_from_environment();
   const int exit_status = run_command_line(count, words);
-  if (std::fflush(answers()) != 0) throw Error("cannot write to standard output");
+  finish_answers();
   launch::state_end({exit_status, launch::State::failed, {}});
   return exit_status;
 } catch (const std::exception& error) {

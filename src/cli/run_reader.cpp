@@ -23,6 +23,7 @@ constexpr std::string_view where_the_record_is =
     "the whole record is on the machine with --host-index 0, or after an eviction on the first that remained";
 
 void require_run(const Path& folder) {
+  launch::look_anew_at_run(folder);
   if (!launch::has_manifest(folder)) {
     const Path of_script = folder / "run-1";
     throw InputError(
@@ -63,8 +64,8 @@ void require_same_run(const Path& folder, const launch::Manifest& first) {
 }
 
 Recorded::Recorded(const Path& folder) : folder_(folder) {
-  launch::require_target(folder / "record");
   require_run(folder);
+  launch::require_target(folder / "record");
   // Readers take the time grid and the populations from the model file.
   const launch::Manifest manifest = launch::readable_manifest(folder).value_or(launch::Manifest());
   launch::require_intact(folder, manifest.files, {"model.toml"});

@@ -6,21 +6,10 @@
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::conversion {
-namespace {
-
-bool has_counting_neurons(const toml::table& document) {
-  const toml::array* populations = document["population"].as_array();
-  return populations != nullptr &&
-         std::any_of(populations->begin(), populations->end(), [](const toml::node& each) {
-           const auto model = each.at_path("model");
-           return model == "parrot_neuron" || model == "volume_transmitter";
-         });
-}
-
-}  // namespace
 
 bool may_have_cut_counts(const StoredText& text, const launch::Manifest& manifest) {
-  if (!has_counting_neurons(text.document)) return false;
+  if (!text.has_model("population", "parrot_neuron") && !text.has_model("population", "volume_transmitter"))
+    return false;
   const sim::Model model = text.model(manifest.quirks);
   if (sim::spikes_give_input(model) && !manifest.origin && !manifest.has_changes()) return false;  // no sums
   const double limit = sim::InputGrid(model, sim::InputGrid::Extent::plain).limit();

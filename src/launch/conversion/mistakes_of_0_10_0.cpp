@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "launch/conversion/earlier_counts.hpp"
+#include "launch/conversion/earlier_events.hpp"
 
 namespace spikemux::conversion {
 
@@ -11,6 +12,9 @@ std::span<const ModelMistake> mistakes_of_0_10_0() {
       {"in releases 0.8.0 to 0.10.0, a resume or branch of a model with such small weights lost spikes to "
        "parrots",
        may_have_cut_counts},
+      {"in releases up to 0.10.0, a weight_recorder sorted the events of a sender that fired twice in a step "
+       "by their weights",
+       may_have_sorted_events},
   };
   return mistakes;
 }

@@ -47,6 +47,13 @@ bool has_nested_redraw(const toml::node& node) {
 
 }  // namespace
 
+bool StoredText::has_model(std::string_view section, std::string_view name) const {
+  const toml::array* sections = document[section].as_array();
+  return sections != nullptr && std::any_of(sections->begin(), sections->end(), [&](const toml::node& each) {
+           return each.at_path("model").value_or(std::string_view()) == name;
+         });
+}
+
 sim::Model StoredText::model(sim::Quirks quirks, std::span<const sim::Projection> surveyed) const {
   return sim::read_model(document, copy / launch::model_name,
                          {.read_edge_text = read_edge_text, .quirks = quirks}, surveyed);

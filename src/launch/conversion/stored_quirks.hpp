@@ -21,6 +21,8 @@ struct StoredText {
   sim::EdgeRowReader read_edge_text = {};
 
   sim::Model model(sim::Quirks quirks, std::span<const sim::Projection> surveyed = {}) const;
+  /// Whether a section of this kind has that `model`, which is quicker to tell than to load the whole.
+  bool has_model(std::string_view section, std::string_view name) const;
 };
 
 /// Those of `model`'s without which its `text` has another digest, or is refused.

@@ -10,6 +10,7 @@
 
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/status/report_file.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"
 
@@ -217,8 +218,16 @@ Step saved_step_shown_by(const Path& folder) {
   return saved_step(stored_steps(*make_system_disk(), folder), ending);
 }
 
+void look_anew_at_run(const Path& folder) {
+  for (const Path& each :
+       {plain_absolute(folder).parent_path(), folder, model_folder(folder), folder / "checkpoints"})
+    forget_missing_names(each);
+}
+
 RunStatus read_run_status(const Path& folder) {
+  look_anew_at_run(folder);
   const Statuses all = observe_processes(folder);
+  forget_missing_names(folder);  // Ranks that have ended have left a report.
   if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   const std::optional<Ending> ending = read_ending(folder);
 

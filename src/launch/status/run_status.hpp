@@ -18,6 +18,9 @@ struct RunStatus {
   std::optional<Runaway> runaway = {};
 };
 
+/// A reader's first step. Over NFS, it would otherwise miss what was missing at an earlier look.
+void look_anew_at_run(const Path& folder);
+
 /// Throws InputError if the folder holds no run.
 RunStatus read_run_status(const Path& folder);
 

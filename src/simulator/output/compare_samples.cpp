@@ -2,31 +2,15 @@
 
 #include <fmt/format.h>
 
-#include <bit>
 #include <deque>
 #include <unordered_map>
 
+#include "simulator/output/compare_events.hpp"
 #include "simulator/output/neuron_ids.hpp"
 #include "simulator/output/sample_table.hpp"
 
 namespace spikemux::sim {
 namespace {
-
-struct Difference {
-  Step step = 0;
-  std::string text;
-};
-
-bool have_equal_bits(double a, double b) {
-  return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b);
-}
-
-/// A branch does not store the names of its origins' recorders.
-std::string name_both(std::string_view a, std::string_view b) {
-  if (a.empty() && b.empty()) return "an origin's recorder";
-  if (a.empty() || b.empty() || a == b) return fmt::format("recorder {}", a.empty() ? b : a);
-  return fmt::format("recorder {} (or {})", a, b);
-}
 
 SynapseType type_of(const Recorder& sampler) { return std::get<WeightSampler>(sampler.model).type; }
 
@@ -49,7 +33,8 @@ std::vector<Recorder> samplers_of(const Selection& run, const Model& other) {
   return samplers;
 }
 
-/// All stored samples but those of `samplers`, a step at a time, by neuron and quantity.
+/// All stored samples but those of a side's samplers and weight_recorders, a step at a time, by neuron and
+/// quantity.
 class NeuronValues {
  public:
   struct Key {
@@ -66,9 +51,11 @@ class NeuronValues {
     std::string_view recorder;
   };
 
-  NeuronValues(const Selection& run, const Model& other, std::span<const Recorder> samplers)
-      : reader_(run.open_record()), ids_(run.model()) {
-    for (const Recorder& sampler : samplers) known_.emplace(sampler.id, &sampler);
+  NeuronValues(const Side& side, const Model& other)
+      : reader_(side.run.open_record()), ids_(side.run.model()) {
+    const Selection& run = side.run;
+    for (const Recorder& each : side.samplers) known_.emplace(each.id, &each);
+    for (const Recorder& each : side.weight_recorders) known_.emplace(each.id, &each);
     for (const Recording& past : run.recordings()) {
       for (const auto& [id, names] : past.quantities) earlier_.emplace(id, names);
     }
@@ -124,22 +111,6 @@ class NeuronValues {
   std::vector<Value> values_;
 };
 
-/// One of the two runs, and how many of its samples have been looked at.
-struct Side {
-  Side(const Selection& its_run, const Model& other) : run(its_run), samplers(samplers_of(run, other)) {}
-
-  void count(std::size_t more, bool have_partners) {
-    samples += more;
-    if (!have_partners) unpaired += more;
-  }
-  std::string name() const { return run.folder().string(); }
-
-  const Selection& run;
-  std::vector<Recorder> samplers;
-  std::uint64_t samples = 0;
-  std::uint64_t unpaired = 0;
-};
-
 using Values = std::span<const NeuronValues::Value>;
 
 void count_values(Side& side, Values own, Values others) {
@@ -151,7 +122,7 @@ void count_values(Side& side, Values own, Values others) {
 }
 
 std::optional<Difference> differing_neuron(Side& a, Side& b, Step last_step) {
-  NeuronValues of_a(a.run, b.run.model(), a.samplers), of_b(b.run, a.run.model(), b.samplers);
+  NeuronValues of_a(a, b.run.model()), of_b(b, a.run.model());
   while (std::min(of_a.step(), of_b.step()) <= last_step) {
     const auto step = static_cast<Step>(std::min(of_a.step(), of_b.step()));
     const Values in_a = of_a.take(step), in_b = of_b.take(step);
@@ -306,9 +277,14 @@ std::optional<Difference> differing_weight(Side& a, Side& b, Step last_step) {
 }  // namespace
 
 SampleComparison compare_samples(const Selection& first_run, const Selection& second_run, Step last_step) {
-  Side a(first_run, second_run.model()), b(second_run, first_run.model());
+  const auto side_of = [](const Selection& run, const Selection& other) {
+    return Side{run, samplers_of(run, other.model()), weight_recorders_of(run, other)};
+  };
+  Side a = side_of(first_run, second_run), b = side_of(second_run, first_run);
   std::optional<Difference> first = differing_neuron(a, b, last_step);
-  if (auto earlier = differing_weight(a, b, first ? first->step - 1 : last_step)) first = std::move(earlier);
+  for (const auto differing : {differing_weight, differing_event}) {
+    if (auto earlier = differing(a, b, first ? first->step - 1 : last_step)) first = std::move(earlier);
+  }
   if (first) return {false, fmt::format("at step {} {}", first->step, first->text)};
   if (a.unpaired + b.unpaired == 0) return {true, {}};
   if (a.samples == a.unpaired && b.samples == b.unpaired) {

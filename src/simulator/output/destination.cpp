@@ -122,16 +122,15 @@ bool write_whole(int descriptor, std::string_view text) {
   return true;
 }
 
+// NFS sends its cached writes whenever any copy of a descriptor is closed.
+bool is_stored(int descriptor) { return close(dup(descriptor)) == 0; }
+
 OutputStream::OutputStream(const std::filesystem::path& file)
-    : name_("to standard output"), stream_(stdout, &std::fflush), buffer_(4 * most_room) {
-  if (file.empty()) return;
-  name_ = file.string();
-  destination_ = std::make_unique<Destination>(file);
-  Descriptor opened = destination_->open_to_append();
-  if (!opened) fail();
-  stream_ = {fdopen(opened.get(), "wb"), &std::fclose};
-  if (!stream_) fail();
-  opened.release();
+    : name_(file.empty() ? "to standard output" : file.string()), buffer_(4 * most_room) {
+  if (!file.empty()) destination_ = std::make_unique<Destination>(file);
+  opened_ =
+      destination_ ? destination_->open_to_append() : Descriptor(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0));
+  if (!opened_) fail();
 }
 
 void OutputStream::write(std::string_view text) {
@@ -144,12 +143,12 @@ void OutputStream::write(std::string_view text) {
 
 void OutputStream::finish() {
   flush();
-  if (stream_.get_deleter()(stream_.release()) != 0) fail();
+  if (!is_stored(opened_.get())) fail();
   if (destination_) destination_->commit();
 }
 
 void OutputStream::flush() {
-  if (std::fflush(stream_.get()) != 0 || !write_whole(fileno(stream_.get()), {buffer_.data(), used_})) fail();
+  if (!write_whole(opened_.get(), {buffer_.data(), used_})) fail();
   used_ = 0;
 }
 

@@ -1,7 +1,6 @@
 // Where an export goes.
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -37,6 +36,10 @@ class Destination {
 /// Waits for room, also in a pipe that does not block. False if it fails, as `errno` says.
 bool write_whole(int descriptor, std::string_view text);
 
+/// For the end of an output, since NFS tells of a full disk only then. False if a write has failed, as
+/// `errno` says.
+bool is_stored(int descriptor);
+
 /// Buffered output to a Destination, or to standard output if the path is empty.
 class OutputStream {
  public:
@@ -59,7 +62,7 @@ class OutputStream {
 
   std::string name_;
   std::unique_ptr<Destination> destination_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream_;
+  Descriptor opened_;
   std::vector<char> buffer_;
   std::size_t used_ = 0;
 };

@@ -235,7 +235,9 @@ class Figure {
         all = {std::min(all.low, column.low), std::max(all.high, column.high)};
     }
     if (!std::isfinite(all.high - all.low)) all = {0, 0};
-    const double margin = std::max({0.05 * (all.high - all.low), 1e-4 * std::abs(all.low), 1e-9});
+    // Values may be in any units, so only a curve that is 0 throughout gets a fixed margin.
+    const double relative = std::max(0.05 * (all.high - all.low), 1e-4 * std::abs(all.low));
+    const double margin = relative > 1e-290 ? relative : 1;
     const double bottom = all.low - margin, top = all.high + margin;
     const auto y_of = [&](double value) {
       return box.bottom() - box.height * (value - bottom) / (top - bottom);

@@ -166,7 +166,7 @@ void Network::deliver(Spike spike, std::vector<WeightEvent>* recorded) {
       const SourceId target = subset_[synapse.target];
       if (!records(recorder, synapse.type, spike) || !recorder.neurons.contains(target)) continue;
       recorded->push_back({spike.step, recorder.id, target, spike.source,
-                           learns(model_.synapse_types[synapse.type]) ? state[-1].weight : rounded});
+                           learns(model_.synapse_types[synapse.type]) ? state[-1].weight : rounded, i});
     }
     const bool delivers = !model_.synapse_types[synapse.type].is_silent;
     if (delivers && is_parrot_[synapse.target]) {

@@ -199,3 +199,37 @@ def test_a_branch_and_a_continued_run_get_a_thread_for_each_core(lab, start, opt
     lab.call("run", MODEL, "--out", "run" if start == MODEL else start, "--duration", 30, "--threads", 1)
     assert Job(lab, "--duration", 60, *options, start=start, SLURM_CPUS_PER_TASK="3").end() == 0
     assert lab.report()["layout"]["threads"] == threads
+
+
+def test_racks_do_not_bar_going_on_with_fewer_nodes(lab):
+    job = Job(lab, "--racks", "x,x,y", "--timeout", 3)
+    job.when_saved_again()
+    job.signal_task("c", signal.SIGSTOP)
+    job.goes_on_without("c")
+
+
+CONSENT = ("--accept-lost-steps", "--accept-missing-disks")
+
+
+def consent_by_step(lab):
+    return [
+        [flag in step.split() for flag in CONSENT] for step in (lab.path / "steps").read_text().splitlines()
+    ]
+
+
+def test_a_word_for_one_start_holds_only_until_the_job_simulates(lab):
+    (lab.path / "on-b").write_text("rm on-b; kill -KILL $$")
+    job = Job(lab, *CONSENT, "--timeout", 3)
+    job.when_gone_on()
+    job.when_saved_again()
+    job.signal_task("c", signal.SIGKILL)
+    job.when_gone_on(2)
+    job.when_saved_again()
+    assert consent_by_step(lab) == [[True, True], [True, True], [False, False]]
+
+
+@pytest.mark.parametrize("requeues", [0, 1])
+def test_a_requeued_job_does_not_repeat_that_word(lab, requeues):
+    (lab.path / "restarts").write_text(f"7     {requeues}   \n")
+    assert Job(lab, *CONSENT, "--duration", 30, SLURM_RESTART_COUNT="1").end() == 0
+    assert consent_by_step(lab) == [[requeues == 0] * 2]

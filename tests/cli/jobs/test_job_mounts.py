@@ -95,3 +95,10 @@ def test_two_nodes_without_the_mount_mark_no_folder_that_only_they_share(lab):
     (lab.path / "mount-b").write_text((lab.path / "mount-a").read_text())
     job = Job(lab, *SHORT, cwd="below-a")
     assert job.end() == 2 and not stray_runs(lab)
+
+
+def test_the_tasks_of_one_node_do_not_prove_that_a_folder_is_shared(lab):
+    unmount(lab, "a")
+    job = Job(lab, *SHORT, nodes="a", cwd="below-a", SLURM_TASKS_PER_NODE="2")
+    assert job.end() == 2 and "touch run/is-shared" in job.log
+    assert not stray_runs(lab) and not (lab.path / "below-a/run/is-shared").exists()

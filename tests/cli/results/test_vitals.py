@@ -133,3 +133,16 @@ def test_a_run_with_dopamine_counts_each_spike_once(lab):
     lab.call("run", "model.toml", "--out", "run", "--processes", 2)
     wanted = float(rows_of(lab, "stats", "run", "--from", 500)[0]["rate_hz"])
     assert wanted > 0 and lab.status()["rates"][0]["rate_hz"] == pytest.approx(wanted, rel=1e-5)
+
+
+def test_the_plot_fits_its_axes_to_weights_in_any_units(lab):
+    (lab.path / "model.toml").write_text("""
+        simulation = { duration_ms = 1500 }
+        population = [{ name = "E", size = 5, model = "iaf_psc_exp", params = { C_m = 2e-10, I_e = 5e-10 } }]
+        synapse_type = [{ name = "s", model = "stdp_synapse", params.Wmax = 1e-10 }]
+        projection = [{ source = "E", target = "E", rule = "all_to_all", synapse_type = "s", weight = 1e-12 }]
+    """)
+    lab.call("run", "model.toml", "--out", "run")
+    lab.call("plot", "run", "--output", "plot.svg")
+    picture = (lab.path / "plot.svg").read_text()
+    assert "e-11<" in picture and "e-09<" not in picture

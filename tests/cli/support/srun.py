@@ -34,7 +34,8 @@ def tell_of_exit(node, rank, words):
 
 
 def run_on_all_nodes(command):
-    for task, node in enumerate(os.environ["SLURM_JOB_NODELIST"].split(",")):
+    tasks_on_each = int(os.environ["SLURM_TASKS_PER_NODE"].partition("(")[0])
+    for task, node in enumerate(os.environ["SLURM_JOB_NODELIST"].split(",") * tasks_on_each):
         prelude = f'[[ ! -e mount-{node} ]] || source mount-{node}; SLURMD_NODENAME={node} exec "$@"'
         if os.environ.get("SLURM_LABELIO"):
             prelude += f" | sed 's/^/{task}: /'"

@@ -14,6 +14,8 @@ struct WeightEvent {
   SourceId target = 0;
   SourceId sender = 0;
   double weight = 0;
+  std::uint64_t synapse = 0;  ///< Any number that tells those of one sender and target apart.
+  std::uint32_t turn = 0;     ///< For move_to_samples(): the sender's earlier spikes in this step.
 };
 
 /// Whether it is a WeightRecorder that records this spike's passage through synapses of the type.
@@ -24,6 +26,7 @@ inline bool records(const Recorder& recorder, SynapseType type, Spike spike) {
 }
 
 /// Empties `events`, which must have all of their steps and targets. Their samples ascend.
+/// Each synapse's events must be in the order in which they happened.
 void move_to_samples(std::vector<WeightEvent>& events, std::vector<Sample>& samples);
 
 /// The samples that all WeightRecorders take of a projection's run, if its sources fire at that rate.

@@ -190,7 +190,8 @@ void Transmitter::record(SynapseType type, std::span<const RowSpike> rows, const
         if (!recorder->neurons.contains(target)) continue;
         const double weight =
             learns(store.type()) ? store.learned(row.first)[i - first].value : batch.weights[i];
-        events_.push_back({row.step, recorder->id, target, row.source, weight});
+        events_.push_back({row.step, recorder->id, target, row.source, weight,
+                           (row.first + i - first) * network_.stores().size() + type});
       }
     }
   }

@@ -24,15 +24,26 @@ toml::array array_of(std::span<const std::uint32_t> counts) {
 }
 
 /// By numbers, since a branch may rename populations and types.
-toml::table table_of(const Recorder& sampler) {
-  return toml::table{{"id", sampler.id},
-                     {"type", std::get<WeightSampler>(sampler.model).type},
-                     {"first", sampler.neurons.range.first},
-                     {"size", sampler.neurons.range.size},
-                     {"listed", array_of(sampler.neurons.listed)},
-                     {"interval", sampler.interval},
-                     {"start", sampler.start},
-                     {"stop", sampler.stop}};
+toml::table table_of(const NeuronSet& neurons) {
+  return toml::table{
+      {"first", neurons.range.first}, {"size", neurons.range.size}, {"listed", array_of(neurons.listed)}};
+}
+
+/// Those of weights.
+toml::array array_of(std::span<const Recorder> recorders) {
+  toml::array array;
+  for (const Recorder& recorder : recorders) {
+    const auto* events = std::get_if<WeightRecorder>(&recorder.model);
+    toml::table table = table_of(recorder.neurons);
+    table.insert("id", recorder.id);
+    table.insert("type", events != nullptr ? events->type : std::get<WeightSampler>(recorder.model).type);
+    table.insert("interval", recorder.interval);
+    table.insert("start", recorder.start);
+    table.insert("stop", recorder.stop);
+    if (events != nullptr) table.insert("senders", table_of(events->senders));
+    array.push_back(std::move(table));
+  }
+  return array;
 }
 
 toml::array meters_of(const Recording& recording) {
@@ -45,16 +56,23 @@ toml::array meters_of(const Recording& recording) {
   return meters;
 }
 
-Recorder read_sampler(const Table& table) {
+NeuronSet read_neurons(const Table& table) {
+  return {{read_count(table.get("first")), read_count(table.get("size"))}, read_counts(table.get("listed"))};
+}
+
+Recorder read_recorder(const Table& table) {
   const auto count = [&](std::string_view key) { return read_count(table.get(key)); };
-  Recorder sampler;
-  sampler.id = count("id");
-  sampler.model = WeightSampler{static_cast<SynapseType>(count("type"))};
-  sampler.neurons = {{count("first"), count("size")}, read_counts(table.get("listed"))};
-  sampler.interval = table.get("interval").whole_number(1, max_step);
-  sampler.start = count("start");
-  sampler.stop = count("stop");
-  return sampler;
+  const auto type = static_cast<SynapseType>(count("type"));
+  Recorder recorder;
+  recorder.id = count("id");
+  recorder.model = WeightSampler{type};
+  if (const auto senders = table.find("senders"))
+    recorder.model = WeightRecorder{type, read_neurons(senders->table())};
+  recorder.neurons = read_neurons(table);
+  recorder.interval = table.get("interval").whole_number(1, max_step);
+  recorder.start = count("start");
+  recorder.stop = count("stop");
+  return recorder;
 }
 
 }  // namespace
@@ -65,7 +83,9 @@ std::vector<Recording> read_recordings(const Path& file) {
   for (const Table& table : Table(document, "the recordings").tables("recording")) {
     recordings.push_back({read_count(table.get("until")), read_counts(table.get("recorded")), {}});
     for (const Field& sampler : table.get("samplers").elements())
-      recordings.back().samplers.push_back(read_sampler(sampler.table()));
+      recordings.back().samplers.push_back(read_recorder(sampler.table()));
+    for (const Table& recorder : table.tables("weight_recorders"))
+      recordings.back().weight_recorders.push_back(read_recorder(recorder));
     for (const Table& meter : table.tables("meters")) {
       for (const Field& name : meter.get("record_from").elements())
         recordings.back().quantities[read_count(meter.get("id"))].emplace_back(name.text());
@@ -85,6 +105,8 @@ Recording recording_of(const Model& model, Step until) {
   std::ranges::copy_if(model.recorders, std::back_inserter(recording.samplers),
                        [&](const Recorder& recorder) { return samples_fixed_weights(model, recorder); });
   for (const Recorder& recorder : model.recorders) {
+    if (std::holds_alternative<WeightRecorder>(recorder.model))
+      recording.weight_recorders.push_back(recorder);
     if (const auto* meter = std::get_if<Multimeter>(&recorder.model)) {
       for (const Recordable* each : meter->recordables)
         recording.quantities[recorder.id].emplace_back(each->name);
@@ -111,11 +133,11 @@ std::vector<Recording> load_past_recordings(const Path& copy, Step first_step, S
 void write_recordings(std::span<const Recording> recordings, const Path& file) {
   toml::array tables;
   for (const Recording& recording : recordings) {
-    toml::array samplers;
-    for (const Recorder& sampler : recording.samplers) samplers.push_back(table_of(sampler));
     toml::table table{{"until", recording.until},
                       {"recorded", array_of(recording.recorded)},
-                      {"samplers", std::move(samplers)}};
+                      {"samplers", array_of(recording.samplers)}};
+    if (!recording.weight_recorders.empty())
+      table.insert("weight_recorders", array_of(recording.weight_recorders));
     if (!recording.quantities.empty()) table.insert("meters", meters_of(recording));
     if (!tables.empty()) {
       toml::table before = *tables.back().as_table();

@@ -19,6 +19,8 @@ struct Recording {
   bool is_known = true;  ///< If not, `recorded` is that of later steps, and `samplers` is empty.
   std::map<std::uint32_t, std::vector<std::string>> quantities =
       {};  ///< Of the multimeters, by Recorder::id.
+  std::vector<Recorder> weight_recorders =
+      {};  ///< Branches of earlier releases lack those of their origins' origins.
 };
 
 bool samples_fixed_weights(const Model& model, const Recorder& recorder);
