@@ -415,7 +415,7 @@ TEST_F(EdgeGrammar, SkipsNoUnitInALineThatNamesTheColumns) {
     }
   }
   expect_refused(
-      {{"source,target,weight (nA),delay\n" + header + "1,2,1,1", "1: this line names the columns"},
+      {{"source,target,weight (nA),delay\n" + header + "1,2,1,1", "1: this line speaks of the columns"},
        {"# by source and target; weights and delays are in s\n" + header + "1,2,1,1", "1: this line"},
        {header + "1,2,1,1\n# now: source,target,weight (nS),delay\n3,4,1,1", "4: the header says"}});
 }
@@ -435,6 +435,19 @@ TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatStandsInPlaceOfTheUnits) {
     EXPECT_THAT(read(header + remark + "1,2,1,1"), testing::HasSubstr("move it above the header"));
     EXPECT_EQ(read(remark + header + "1,2,1,1"), "1>2 1 10;");
   }
+}
+
+TEST_F(EdgeGrammar, CountsTheUnitsOfAnyRemarkOnWeightsOrDelays) {
+  const std::string row = "1,2,1,1\n";
+  for (const std::string remark : {"# weight in nA, delay in ms\n", "% all delays are given in s\n",
+                                   "# units: nA, ms\n", "# weights [mS]\n", "# delay_us\n"}) {
+    EXPECT_THAT(read(remark + header + row), HasSubstr("may be a unit")) << remark;
+    EXPECT_THAT(read(header + row + remark + row), HasSubstr("may be a unit")) << remark;
+  }
+  EXPECT_THAT(read("# weights in nS\n" + header + row), HasSubstr("nS"));  // Its target takes currents.
+  for (const std::string remark :
+       {"# weight in pA, delay in ms\n", "# weights were drawn anew\n", "# from the community\n"})
+    EXPECT_EQ(read(remark + header + row), "1>2 1 10;") << remark;
 }
 
 TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {

@@ -320,3 +320,24 @@ def test_port_1_of_a_neuron_gets_its_spikes_although_the_connect_begins_with_a_p
     nest.Connect(source, neurons[1], syn_spec={"receptor_type": 1})
     nest.Simulate(8)
     assert neurons.V_m[0] == neurons.V_m[1] > -70
+
+
+@pytest.mark.parametrize(
+    "ends", [{}, {"source": [1, 1], "target": [2, 2], "turn": [0, 1]}], ids=["all", "listed"]
+)
+@pytest.mark.parametrize(("port", "expected"), [({}, [1, 2, 3, 4]), ({"receptor_type": 2}, [3, 4, 4, 8])])
+def test_values_without_a_receptor_type_reach_every_port(tmp_path, ends, port, expected):
+    model = spikemux.Model(20)
+    model.add_population("A", 1, "parrot_neuron")
+    model.add_population("M", 1, "iaf_psc_exp_multisynapse", params={"tau_syn": [2.0, 5.0]})
+    model.add_stimulus("spike_generator", "A", spike_times=[5.0])
+    model.add_synapse_type("t", "tsodyks2_synapse", params={"u": 1.0}, individual=["u"])
+    for weight, receptor in ((4, 1), (12, 2), (8, 1), (16, 2)):
+        model.add_projection("A", "M", "all_to_all", weight=weight, synapse_type="t", receptor_type=receptor)
+    model.add_recorder("w", "weight_recorder", None, synapse_type="t")
+    model.document["synapse_values"] = [{"synapse_type": "t", **ends, **port, "params": {"u": 0.25}}]
+    file = model.save(tmp_path / "model.toml")
+    for command in ("run", "reference"):
+        call(command, file, "--out", tmp_path / command)
+        rows = call("traces", tmp_path / command, "--recorder", "w").splitlines()[1:]
+        assert [float(row.split(",")[-1]) for row in rows] == expected

@@ -4,6 +4,7 @@
 
 #include "launch/conversion/earlier_counts.hpp"
 #include "launch/conversion/earlier_events.hpp"
+#include "launch/conversion/earlier_ports.hpp"
 
 namespace spikemux::conversion {
 
@@ -15,6 +16,8 @@ std::span<const ModelMistake> mistakes_of_0_10_0() {
       {"in releases up to 0.10.0, a weight_recorder sorted the events of a sender that fired twice in a step "
        "by their weights",
        may_have_sorted_events},
+      {"in release 0.10.0, synapse_values without a receptor_type reached only the first port",
+       missed_further_ports},
   };
   return mistakes;
 }

@@ -7,13 +7,22 @@
 
 namespace spikemux::sim {
 
+ValueFinder::ValueFinder(const Model& model, const SynapseValues& section) : section_(section) {
+  for (const Population& each : model.populations) {
+    if (!section.port && overlap(each.neurons, section.choice.targets.range) > 0)
+      ports_ = std::max<std::size_t>(ports_, each.ports);
+  }
+  seen_.resize(section.listed.size() * ports_);
+}
+
 std::optional<std::size_t> ValueFinder::row_of(SourceId source, SourceId target, Port port) {
   const std::vector<SynapseValues::Listed>& listed = section_.listed;
-  if (port != section_.port) return {};
+  if (port != section_.port.value_or(port)) return {};
   if (listed.empty()) return 0;
   const auto first = std::ranges::lower_bound(listed, SynapseValues::Listed{source, target});
   if (first == listed.end() || first->source != source || first->target != target) return {};
-  const SynapseValues::Listed own = {source, target, seen_[first - listed.begin()]++};
+  std::uint32_t& seen = seen_[(first - listed.begin()) * ports_ + (section_.port ? 0 : port)];
+  const SynapseValues::Listed own = {source, target, seen++};
   const auto found = *first < own ? std::lower_bound(first, listed.end(), own) : first;
   if (found == listed.end() || *found != own) return {};
   return found - listed.begin();

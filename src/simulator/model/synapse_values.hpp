@@ -28,7 +28,7 @@ struct SynapseValues {
   };
 
   SynapseChoice choice;
-  Port port = 0;
+  std::optional<Port> port;    ///< Empty for all.
   std::vector<Listed> listed;  ///< Ascending. If there are none, it means all of the choice.
   std::vector<Column> columns;
   bool has_initial_values = false;
@@ -38,7 +38,7 @@ struct SynapseValues {
 /// One pass of a section over its chosen synapses.
 class ValueFinder {
  public:
-  explicit ValueFinder(const SynapseValues& section) : section_(section), seen_(section.listed.size()) {}
+  ValueFinder(const Model& model, const SynapseValues& section);
 
   /// The synapse's row in the columns, if it has one. Those of one pair and port must come in their order,
   /// and on one thread.
@@ -46,7 +46,8 @@ class ValueFinder {
 
  private:
   const SynapseValues& section_;
-  std::vector<std::uint32_t> seen_;  // beside the first of each pair
+  std::size_t ports_ = 1;            // that a pair may have among the section's
+  std::vector<std::uint32_t> seen_;  // by the first row of each pair, and then by port
 };
 
 /// After the sections or the types have changed. Throws InputError if they do not fit each other.

@@ -32,7 +32,7 @@ void Network::for_each_chosen(const SynapseChoice& choice, Visit visit) {
 void Network::find_own_models() {
   own_models_.clear();
   for (const auto& section : model_.synapse_values) {
-    ValueFinder finder(*section);
+    ValueFinder finder(model_, *section);
     const SynapseModel& common = model_.synapse_types[section->choice.type].model;
     for_each_chosen(
         section->choice, [&](SourceId source, SourceId target, const Synapse& synapse, SynapseState& state) {

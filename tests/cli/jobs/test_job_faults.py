@@ -1,6 +1,7 @@
 """Which node examples/slurm/job.sh leaves out, if any, by what real ranks state. srun.py starts them."""
 
 import errno
+import json
 import signal
 import subprocess
 import time
@@ -201,11 +202,13 @@ def test_a_branch_and_a_continued_run_get_a_thread_for_each_core(lab, start, opt
     assert lab.report()["layout"]["threads"] == threads
 
 
-def test_racks_do_not_bar_going_on_with_fewer_nodes(lab):
-    job = Job(lab, "--racks", "x,x,y", "--timeout", 3)
+def test_racks_are_dropped_with_a_node(lab):
+    """A list for other machines would be refused. Here all nodes are one machine."""
+    job = Job(lab, "--racks", "x")
     job.when_saved_again()
     job.signal_task("c", signal.SIGSTOP)
     job.goes_on_without("c")
+    assert json.loads((lab.path / "run/run.json").read_text())["options"]["racks"] == "none"
 
 
 CONSENT = ("--accept-lost-steps", "--accept-missing-disks")

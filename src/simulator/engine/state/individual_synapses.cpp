@@ -50,7 +50,7 @@ void IndividualSynapses::follow_model() {
 }
 
 void IndividualSynapses::apply(const SynapseValues& section) {
-  ValueFinder finder(section);
+  ValueFinder finder(network_.model(), section);
   for_each_chosen(network_, workers_, section.choice, [&](Worker, const ChosenSynapse& each) {
     const std::optional<std::size_t> row = finder.row_of(each.row.source, each.target, each.port);
     if (!row) return;

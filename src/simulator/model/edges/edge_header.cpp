@@ -235,12 +235,17 @@ bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header) {
   return true;
 }
 
-bool names_all_columns(std::string_view text) {
-  return std::ranges::all_of(edge_columns, [&](std::string_view name) { return has_name(text, name); });
+bool may_state_units(std::string_view text) {
+  const std::string plain = plain_name(text);
+  return std::ranges::any_of(std::array{"weight", "delay", "unit"},
+                             [&](const char* name) { return plain.find(name) != std::string::npos; });
 }
 
 std::optional<std::string> take_stated_units(std::string_view line, std::uint64_t number,
                                              EdgeHeader& header) {
+  // Only a list of all columns is so terse that any word behind a name may be a unit.
+  const bool is_list =
+      std::ranges::all_of(edge_columns, [&](std::string_view name) { return has_name(line, name); });
   std::optional<EdgeColumn> follows;  // Whatever comes next in its cell may be its unit.
   const char* end = line.data();
   for (const std::string_view word : words_of(line)) {
@@ -260,7 +265,7 @@ std::optional<std::string> take_stated_units(std::string_view line, std::uint64_
     std::string_view stated = word;
     if (const EdgeTitle joined = title_from(std::string(word)); measure_called(joined.name)) {
       stated.remove_prefix(joined.name.size());
-    } else if (!is_unit(word) && (!column || only_goes_on(word))) {
+    } else if (!is_unit(word) && (!is_list || !column || only_goes_on(word))) {
       continue;
     }
     const auto found = unit_in(stated);

@@ -44,8 +44,8 @@ void take_units(std::string_view comment, std::uint64_t number, EdgeHeader& head
 /// no sentence, so its units still count. Returns whether it was such a one.
 bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header);
 
-/// Whether the text has all four names, so that it may be an earlier header, or describe the columns.
-bool names_all_columns(std::string_view text);
+/// Whether the text speaks of weights, delays or units, as an earlier header or a remark may.
+bool may_state_units(std::string_view text);
 
 /// For such a line above the header's next row. Gives the titles the units that it states. Returns the first
 /// word that may be a unit, and is not that of its column.

@@ -48,7 +48,7 @@ bool EdgeText::next(EdgeRow& row) {
     if (!has_header() || !offers_.empty() || !descriptions_.empty() || is_marked(*line) ||
         !read_numbers(*line, header_)) {
       if (!may_hold_row(*line)) {
-        if (names_all_columns(*line)) descriptions_.emplace(lines_.line_number(), *line);
+        if (may_state_units(*line)) descriptions_.emplace(lines_.line_number(), *line);
         continue;
       }
       choose_header(*line);
@@ -166,7 +166,7 @@ void EdgeText::choose_header(std::string_view row) {
     const std::optional<std::string> word = take_stated_units(unmarked, line, header_);
     if (!word) continue;
     lines_.refuse_at(
-        line, fmt::format("this line names the columns, and {} may be a unit that the header in line {} "
+        line, fmt::format("this line speaks of the columns, and {} may be a unit that the header in line {} "
                           "lacks; nothing is converted. If the weights are in pA, mV or nS and the "
                           "delays in ms, remove this line",
                           in_quotes(*word), header_.line));

@@ -91,7 +91,7 @@ Digest digest_of(const SynapseValues& section) {
   Bytes bytes;
   ByteWriter out(bytes);
   out.put(section.choice.type);
-  out.put(section.port);
+  out.put(section.port.value_or(0));
   for (const NeuronSet* ends : {&section.choice.sources, &section.choice.targets}) {
     out.put(ends->range);
     out.array(ends->listed);
@@ -108,7 +108,7 @@ SynapseValues read_section(const Table& table, const ModelDraft& draft) {
   table.allow_only({"synapse_type", "source", "target", "turn", "receptor_type", "params"});
   SynapseValues section;
   section.choice.type = draft.synapse_types.position_of(table.get("synapse_type"));
-  section.port = port_of(read_receptor(table));
+  if (const Receptor receptor = read_receptor(table); receptor > 0) section.port = port_of(receptor);
   const SynapseTypeSpec& type = draft.model.synapse_types[section.choice.type];
   const Table params = table.get("params").table();
   const auto is_array = [](const auto& entry) { return is_long_array(entry.second); };
