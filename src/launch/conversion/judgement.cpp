@@ -102,7 +102,8 @@ std::optional<RunInFolder> run_in(const Path& folder, std::uint64_t run) try {
 
 std::optional<RunInFolder> found_origin(const Path& own_folder, const Manifest& branch) {
   if (!branch.origin || branch.origins_run == 0) return {};
-  for (const Path& folder : {branch.origin->folder, own_folder / ".." / branch.origin->folder.filename()}) {
+  for (const Path& folder : {branch.origin->folder, own_folder / branch.origins_place,
+                             own_folder / ".." / branch.origin->folder.filename()}) {
     if (auto origin = unless_denied([&] { return run_in(folder, branch.origins_run); })) return origin;
   }
   return {};
@@ -318,10 +319,11 @@ std::string reason_of(const sim::QuirkText& quirk) {
   return fmt::format("in releases up to 0.7.1, {}", quirk.effect);
 }
 
-void add_mistakes_up_to_0_7_1(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_up_to_0_7_1(const Path& folder, const StoredText& text,
+                              const std::optional<FoundOrigin>& origin, Manifest& manifest) {
   constexpr std::string_view of_redraws = "0.7.0 drew biased values from a redraw inside a redraw";
   const Manifest stored = manifest;
-  const StoredRun run = {folder, stored, text, model_as_run(text, stored), judged_origin(folder, stored)};
+  const StoredRun run = {folder, stored, text, model_as_run(text, stored), origin};
   const auto is_origins = [&](std::string_view reason) {
     return run.origin && run.origin->earlier_results.find(reason) != std::string::npos;
   };
@@ -366,9 +368,9 @@ bool has_iaf_cond_exp(const toml::table& document) {
 }
 
 /// For a run that 0.8.0 has begun or judged. Its judgement of conductances missed hubs.
-void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text,
+                           const std::optional<FoundOrigin>& origin, Manifest& manifest) {
   const Manifest stored = manifest;
-  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
   for (const std::string_view reason : {of_conductances, of_trains, of_doubtful_gains}) {
     if (origin && origin->earlier_results.find(reason) != std::string::npos)
       add_reason(reason, true, manifest);
@@ -394,7 +396,8 @@ void add_mistakes_of_0_8_0(const Path& folder, const StoredText& text, Manifest&
 
 /// For a run that 0.8.0 or 0.8.1 has begun. They took a script's idle gain out of a stepless origin's model,
 /// but not out of the values of its checkpoint.
-void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text,
+                           const std::optional<FoundOrigin>& origin, Manifest& manifest) {
   constexpr std::string_view reason =
       "in releases 0.8.0 and 0.8.1, a branch of a script's old branch without steps divided learned weights "
       "by a gain";
@@ -409,13 +412,13 @@ void add_mistakes_of_0_8_1(const Path& folder, const StoredText& text, Manifest&
   };
   bool is_touched = false;
   for (std::size_t at = 0; at < model.projections.size(); ++at) is_touched = is_touched || was_divided(at);
-  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
   if ((is_of_script && is_touched) || (origin && origin->earlier_results.find(reason) != std::string::npos))
     add_reason(reason, true, manifest);
 }
 
 /// Releases 0.8.0 to 0.8.2 judged the text of an old edge file with a reader that skipped columns and units.
-void add_skipped_edge_text(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_skipped_edge_text(const StoredText& text, const std::optional<FoundOrigin>& origin,
+                           Manifest& manifest) {
   const Manifest stored = manifest;
   const auto has_rows = [](const launch::StoredFile& file) {
     return file.name.find("edges") != std::string::npos;
@@ -423,7 +426,6 @@ void add_skipped_edge_text(const Path& folder, const StoredText& text, Manifest&
   if (std::ranges::none_of(stored.files, has_rows) ||
       stored.earlier_results.find("edge file") != std::string::npos)
     return;
-  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
   if ((origin && origin->earlier_results.find(of_edges) != std::string::npos) ||
       has_misread_edges(text, [&] { return text.model(stored.quirks); }))
     add_reason(of_edges, true, manifest);
@@ -453,13 +455,13 @@ bool reversed_learned_weights(const StoredText& text, const Manifest& manifest) 
   return false;
 }
 
-void add_mistakes_of_branches(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_of_branches(const StoredText& text, const std::optional<FoundOrigin>& origin,
+                              Manifest& manifest) {
   constexpr std::string_view of_merges =
       "releases up to 0.8.2 may have undone its origin's --set, as a branch took a stimulus for a new one";
   constexpr std::string_view of_signs =
       "releases up to 0.8.2 let a branch give learned weights a Wmax of the other sign";
   if (!manifest.origin) return;
-  const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
   const auto is_origins = [&](std::string_view reason) {
     return origin && origin->earlier_results.find(reason) != std::string::npos;
   };
@@ -469,11 +471,11 @@ void add_mistakes_of_branches(const Path& folder, const StoredText& text, Manife
 }
 
 /// Earlier releases had no modulators.
-void add_mistakes_of_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_of_0_9_0(const StoredText& text, const std::optional<FoundOrigin>& origin,
+                           Manifest& manifest) {
   constexpr std::string_view reason =
       "in release 0.9.0, a script's change to synapses shifted the dopamine weights";
   if (!has_a_modulator(text)) return;
-  const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
   if ((origin && origin->earlier_results.find(reason) != std::string::npos) ||
       (manifest.has_changes() && settled_a_modulator(text)))
     add_reason(reason, true, manifest);
@@ -485,13 +487,15 @@ bool may_have_mistakes_up_to_0_9_0(const Manifest& manifest) {
          (manifest.judged_for == 0 || began_before_0_8(manifest) || manifest.origin);
 }
 
-void add_mistakes_up_to_0_9_0(const Path& folder, const StoredText& text, Manifest& manifest) {
-  if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, manifest);
-  if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, manifest);
-  if (manifest.judged_for == 1 || manifest.judged_for == 2) add_mistakes_of_0_8_1(folder, text, manifest);
-  if (manifest.judged_for > 0 && manifest.judged_for < 4) add_skipped_edge_text(folder, text, manifest);
-  if (manifest.judged_for < 4) add_mistakes_of_branches(folder, text, manifest);
-  if (manifest.judged_for == 4) add_mistakes_of_0_9_0(folder, text, manifest);
+void add_mistakes_up_to_0_9_0(const Path& folder, const StoredText& text,
+                              const std::optional<FoundOrigin>& origin, Manifest& manifest) {
+  if (manifest.judged_for == 0) add_mistakes_up_to_0_7_1(folder, text, origin, manifest);
+  if (manifest.judged_for == 1) add_mistakes_of_0_8_0(folder, text, origin, manifest);
+  if (manifest.judged_for == 1 || manifest.judged_for == 2)
+    add_mistakes_of_0_8_1(folder, text, origin, manifest);
+  if (manifest.judged_for > 0 && manifest.judged_for < 4) add_skipped_edge_text(text, origin, manifest);
+  if (manifest.judged_for < 4) add_mistakes_of_branches(text, origin, manifest);
+  if (manifest.judged_for == 4) add_mistakes_of_0_9_0(text, origin, manifest);
 }
 
 bool has_touched(const ModelMistake& mistake, const StoredText& text, const Manifest& manifest) try {
@@ -500,9 +504,9 @@ bool has_touched(const ModelMistake& mistake, const StoredText& text, const Mani
   return false;
 }
 
-void add_mistakes_of_0_10_0(const Path& folder, const StoredText& text, Manifest& manifest) {
+void add_mistakes_of_0_10_0(const StoredText& text, const std::optional<FoundOrigin>& origin,
+                            Manifest& manifest) {
   const Manifest stored = manifest;
-  const std::optional<FoundOrigin> origin = judged_origin(folder, stored);
   for (const ModelMistake& mistake : mistakes_of_0_10_0()) {
     const bool is_origins = origin && origin->earlier_results.find(mistake.reason) != std::string::npos;
     if (is_origins || has_touched(mistake, text, stored)) add_reason(mistake.reason, true, manifest);
@@ -527,8 +531,10 @@ Positions doubtful_gains(const Path& folder, const Manifest& manifest, const sim
 }
 
 void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest) {
-  if (may_have_mistakes_up_to_0_9_0(manifest)) add_mistakes_up_to_0_9_0(folder, text, manifest);
-  if (manifest.judged_for <= 5) add_mistakes_of_0_10_0(folder, text, manifest);
+  // Only once, since that judges the whole chain of origins.
+  const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
+  if (may_have_mistakes_up_to_0_9_0(manifest)) add_mistakes_up_to_0_9_0(folder, text, origin, manifest);
+  if (manifest.judged_for <= 5) add_mistakes_of_0_10_0(text, origin, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

@@ -50,3 +50,9 @@ def test_the_name_of_a_folder_in_use_stays_text(lab, folder):
     environment = os.environ | {"PATH": str(Path(PROGRAM).parent)}
     subprocess.run(command, shell=True, check=True, cwd=lab.path, env=environment)
     assert not (lab.path / "notes.txt").exists()
+
+
+def test_a_flag_that_was_turned_off_stays_off(lab):
+    cluster = Cluster(lab, 2).run_until(50)
+    words = as_printed(cluster.resume(0, "--audit=off", "--timeout", 1))
+    assert "--audit=off" in words and "--audit" not in words

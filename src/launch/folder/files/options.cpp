@@ -244,6 +244,8 @@ std::string words_for(const Options& options) {
     if (given == options.end()) continue;
     words += fmt::format(" --{}", spec.name);
     if (spec.value_name != nullptr) words += fmt::format(" {}", shell_word(given->second));
+    if (spec.value_name == nullptr && given->second != "on")
+      words += fmt::format("={}", shell_word(given->second));
   }
   return words;
 }
