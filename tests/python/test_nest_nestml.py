@@ -238,3 +238,19 @@ nest.GetConnections(cells[0], cells).set({{"lambda": 0.0}})
 """
     result = run_text(IMPORTS + text, folder=tmp_path)
     assert result.returncode == 2 and "a new lambda for only some connections" in result.stderr, result.stderr
+
+
+def test_one_neuron_of_several_loses_the_entries_that_leave_its_lists(tmp_path):
+    text = """import nest
+lists = {"q_stc": [60.0], "tau_stc": [80.0], "q_sfa": [6.0], "tau_sfa": [500.0]}
+for model in ("gif_psc_exp", "gif_psc_exp_multisynapse", "gif_cond_exp"):
+    nest.ResetKernel()
+    nest.SetDefaults(model, {"I_e": 400.0, **lists})
+    cells = nest.Create(model, 2)
+    nest.Simulate(50)
+    cells[0].set(lambda_0=0.0, **dict.fromkeys(lists, []))
+    nest.Simulate(0.1)
+    print(cells[0].E_sfa, cells[0].I_stc, cells[1].E_sfa > -30)
+"""
+    result = run_text(text, folder=tmp_path)
+    assert (result.stdout, result.stderr) == ("-35.0 0.0 True\n" * 3, "")  # As in NEST 3.11.

@@ -22,13 +22,13 @@ from .removals import Cut, are_left
 from .rewiring import MOST_LISTED_IN_AN_EDIT, require_rewiring
 
 
-def remove_blocks(kernel: Kernel, blocks: Iterable[tuple[Link, tuple[Ids, Ids]]]) -> None:
-    """All that a GetConnections found: each link with some of its sources and targets. It lists none."""
+def remove_blocks(kernel: Kernel, blocks: Iterable[tuple[Link, tuple[Ids, Ids] | None]]) -> None:
+    """All that a GetConnections found: each link, whole or between some of its ends. It lists none."""
     cuts = []
-    for link, ends in blocks:
+    for link, some in blocks:
+        ends = some or (link.sources, link.targets)
         _require_neurons(kernel, *ends)
-        is_whole = (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets))
-        cuts.append((link, Cut("all", *ends) if is_whole else Cut.between(*map(kernel.nodes.present, ends))))
+        cuts.append((link, Cut.between(*map(kernel.nodes.present, ends)) if some else Cut("all", *ends)))
     _remove(kernel, cuts)
 
 

@@ -213,7 +213,7 @@ def _set_known_defaults(model: NestModel, params: Table) -> None:
             if (
                 link.synapse is model
                 and link.learns
-                and any(values[key] != link.value(key) for key in ("lambda", "mu") if key in values)
+                and any(np.any(values[key] != link.value(key)) for key in ("lambda", "mu") if key in values)
             ):
                 link.rescale_at(kernel.passed_step)
     if "delay" in values:

@@ -157,10 +157,13 @@ def check_demands(link: Link, rows: Rows, keys: list[str]) -> None:
     link.synapse.check_demands(keys, value_of)
 
 
-def set_without_list(kernel: Kernel, link: Link, ends: tuple[Ids, Ids], key: str, value: Any) -> bool:
+def set_without_list(
+    kernel: Kernel, link: Link, ends: tuple[Ids, Ids], is_whole: bool, key: str, value: Any
+) -> bool:
     """For all connections between these sources and targets. False if they must be listed for that."""
     if _is_in_types(kernel, link, key) and not isinstance(value, Parameter):
-        kernel.live_parameters.set_between(link, ends, key, link.synapse.checked({key: value})[key])
+        checked = link.synapse.checked({key: value})[key]
+        kernel.live_parameters.set_between(link, None if is_whole else ends, key, checked)
         return True
     is_static = kernel.is_built(link) and not link.learns
     if not is_static or not static_weights.takes_overrides(kernel, link):

@@ -90,6 +90,10 @@ class Link:
     def rules(self) -> SynapseRules:
         return self.synapse.as_synapse
 
+    def has_only(self, ends: tuple[Ids, Ids]) -> bool:
+        """For some of its present `sources` and `targets`: whether those are all."""
+        return (len(ends[0]), len(ends[1])) == (len(self.sources), len(self.targets))
+
     def rescale_at(self, step: int) -> None:
         """Only with a rescaling, even by 1, may a branch change how far weights of 0 can grow."""
         if self.scaling is None or self.scaling.step < step:

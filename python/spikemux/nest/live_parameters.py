@@ -61,8 +61,6 @@ class LiveParameters:
     def set_between(self, link: Link, ends: tuple[Ids, Ids] | None, key: str, value: float) -> None:
         """For all connections between these sources and targets, or without them for the whole link."""
         self._check(link, key, value)
-        if ends and (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)):
-            ends = None
         for of_type, part in self._parts_of(link):
             self._pending[of_type, key].append(Setting(part, link, None, ends, value))
 

@@ -46,6 +46,8 @@ class Asked:
 
     def __init__(self, kernel: Kernel, link: Link, ends: tuple[Ids, Ids] | None, rows: Rows = None) -> None:
         self._kernel, self.link, self.ends, self._rows = kernel, link, ends, rows
+        # Only now do the lengths tell: a later set may turn the link's rule into a list of pairs.
+        self.is_whole = rows is None and (ends is None or link.has_only(ends))
         self.cuts = kernel.connector.removals.of(link)
 
     @cached_property
@@ -94,8 +96,8 @@ class Found:
     def parts(self) -> list[tuple[Link, Rows]]:
         return [part for each in self.asked for part in each.parts]
 
-    def as_blocks(self) -> list[tuple[Link, tuple[Ids, Ids]]] | None:
-        """None unless it surely has all that is there now between these sources and targets."""
+    def as_blocks(self) -> list[tuple[Link, tuple[Ids, Ids] | None]] | None:
+        """None unless it surely has all that is there now between these ends, or in that link."""
         connector, models = self.living_kernel.connector, {each.link.synapse for each in self.asked}
         if (
             self._query.has_label
@@ -103,7 +105,7 @@ class Found:
             or any(each.cuts is not connector.removals.of(each.link) for each in self.asked)
         ):
             return None
-        return [(each.link, each.ends or (each.link.sources, each.link.targets)) for each in self.asked]
+        return [(each.link, None if each.is_whole else each.ends) for each in self.asked]
 
     @cached_property
     def order(self) -> Order:
@@ -455,7 +457,10 @@ class SynapseCollection:
         if not is_sequence(value) and self._chosen is None:
             for each in self._found.asked:
                 if not (
-                    each.ends and link_status.set_without_list(self._kernel, each.link, each.ends, key, value)
+                    each.ends
+                    and link_status.set_without_list(
+                        self._kernel, each.link, each.ends, each.is_whole, key, value
+                    )
                 ):
                     self._set_parts(each.parts, key, value)
         elif not is_sequence(value):
@@ -534,7 +539,7 @@ def find_connections(
                 asked.append(Asked(kernel, link, None, rows))
             continue
         ends = link.sources[masks[0]], link.targets[masks[1]]
-        if (len(ends[0]), len(ends[1])) == (len(link.sources), len(link.targets)) and not removals.of(link):
+        if link.has_only(ends) and not removals.of(link):
             asked.append(Asked(kernel, link, None))
         elif 0 not in map(len, ends):
             asked.append(Asked(kernel, link, ends))

@@ -161,7 +161,7 @@ def _add_positions(nest: Any, model: NestModel, named: Mapping[str, Any]) -> Non
 def _merged(neurons: list[Table]) -> Table:
     """One number where all neurons agree, else one for each."""
     columns = {key: [params[key] for params in neurons] for key in neurons[0]}
-    lists = list_params({key: columns.pop(key) for key in IDLE_ENTRIES if key in columns})
+    lists = list_params({key: columns.pop(key) for key in IDLE_ENTRIES if np.ndim(neurons[0].get(key, 0))})
     return {key: values[0] if len(set(values)) == 1 else values for key, values in columns.items()} | lists
 
 

@@ -33,7 +33,8 @@ class Nodes:
         """Nodes of one kind are all neurons or all devices to NEST."""
         if node in self.neurons or (node in self.generators and shares_train(self.generators[node])):
             return "neuron"
-        return "device" if self.models[node] in node_rules() else self.models[node]
+        model = self.models[node]
+        return "device" if model in node_rules() and node_rules()[model].role != "neuron" else model
 
     def by_role(self) -> dict[str, list[int]]:
         return {

@@ -19,8 +19,8 @@ _CURRENTS = {"asc_amps": 0.0, "asc_decay": 1.0, "asc_r": 1.0}
 LIST_GROUPS = (
     {PORT_LIST: 1.0, "E_rev": 0.0},
     _CURRENTS,
-    {"q_stc": 0.0, "tau_stc": 1.0},
-    {"q_sfa": 0.0, "tau_sfa": 1.0},
+    {"q_stc": 0.0, "tau_stc": math.inf},  # with which a gif neuron also drops what the entry had
+    {"q_sfa": 0.0, "tau_sfa": math.inf},
 )
 IDLE_ENTRIES = {key: entry for group in LIST_GROUPS for key, entry in group.items()}
 UNSEEN_STATE = "ASCurrents"  # A model starts it at 0, and cannot record it.
