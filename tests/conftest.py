@@ -1,4 +1,6 @@
+import os
 import shutil
+import site
 import tempfile
 
 import pytest
@@ -13,6 +15,15 @@ def pytest_configure(config):
     # Processes that share the default folder remove its old subfolders, and by a race one that is in use.
     if not config.option.basetemp:
         config.option.basetemp = config.stash[OWN_FOLDER] = tempfile.mkdtemp(prefix="pytest-")
+
+
+@pytest.fixture(autouse=True)
+def own_home(tmp_path_factory, monkeypatch):
+    """Runs leave pointers to their witnesses there. The user's packages and caches stay in use."""
+    monkeypatch.setenv("PYTHONUSERBASE", site.getuserbase())
+    monkeypatch.setenv("XDG_CACHE_HOME", os.environ.get("XDG_CACHE_HOME", os.path.expanduser("~/.cache")))
+    monkeypatch.setenv("HOME", str(home := tmp_path_factory.mktemp("home")))
+    return home
 
 
 def pytest_sessionfinish(session):

@@ -37,6 +37,8 @@ class Witness {
   virtual ~Witness() = default;
   /// Shows every swap that has returned before, on any machine. Empty if there is no record.
   virtual std::optional<Entry> read() = 0;
+  /// For a place that the run may never have used. It need not write there to find that there is no record.
+  virtual std::optional<Entry> look() { return read(); }
   /// Replaces the entry of version `from`, or without that creates the record. Of all swaps from one
   /// version, at most one ever takes effect. Returns the new version once that is durable.
   /// Otherwise only read() tells the outcome, since a request may have been repeated. After an exception, the
@@ -44,7 +46,8 @@ class Witness {
   virtual std::optional<std::string> swap(const std::optional<std::string>& from, ByteView content) = 0;
 };
 
-/// The record of the run with that `key`, in a `folder` that all machines share. It never creates `folder`.
+/// The record of the run with that `key`, in a `folder` that all machines share. It never creates `folder`,
+/// unless that is the hidden one for pointers.
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key);
 
 /// What a machine keeps when its processes are restarted. Only its first process calls it.
@@ -55,6 +58,9 @@ class MachineMemory {
     std::array<std::uint64_t, 8> numbers = {};
     /// Its later epochs are then recoveries, which cannot take the run from another command.
     bool has_won = false;
+    /// The record of the newest. The address ends with a 0, and is empty if there is none.
+    std::array<char, 4096> address = {};
+    std::uint64_t key = 0;
   };
 
   virtual ~MachineMemory() = default;
@@ -62,8 +68,18 @@ class MachineMemory {
   virtual Claims claims() = 0;
 };
 
-/// Rank 0's `address` and `candidates` count. Others use their `open` only while it is missing. The user's
-/// word counts if any process has it, and only until the call has first loaded its state.
+/// What a disk of a run shows, although none of the run's processes works on it.
+struct IdleDisk {
+  std::uint64_t epoch = 0;
+  Step saved = 0;
+  Rank first_part = 0;  ///< Of that checkpoint, which tells this disk from a copy of another.
+};
+
+/// Empty if `folder` holds no part of a saved checkpoint. Throws DiskError.
+std::optional<IdleDisk> survey_idle_disk(Disk& disk, const Path& folder);
+
+/// Rank 0's addresses, keys and disks count. Others use their `open` only to show that the run is live. The
+/// user's word counts if any process has it, and only until the call has first loaded its state.
 struct WitnessOptions {
   /// A folder, or a name with "://" that `open` knows. If it is empty, the run keeps the witness that its
   /// files name. If they name another one, the record moves here.
@@ -88,6 +104,12 @@ struct WitnessOptions {
   bool accepts_new_witness = false;
   /// On all processes or on none. Without it, a process remembers only its own epochs.
   MachineMemory* memory = nullptr;
+  /// Unless it is 0, a start leaves a pointer to the run's record under this, at the witness and in those of
+  /// the `pointer_places` that it can write. It first looks for one at the `address` and in the `candidates`.
+  /// Disks follow their own run's pointer. Empty ones follow any, if `key` is not 0.
+  std::uint64_t pointer_key = 0;
+  std::vector<Path> pointer_places = {};  ///< Those `candidates` that do not change with the command.
+  std::vector<IdleDisk> idle_disks = {};  ///< They do not count as missing, if they are up to date.
 };
 
 }  // namespace spikemux

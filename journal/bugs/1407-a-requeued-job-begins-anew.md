@@ -13,6 +13,6 @@ The first try gave the run's id that value. But the machines' notes in `/dev/shm
 
 The path as it was typed would also cover nodes that have the folder in different places. But `--out run` in two projects would then share one record, and each would take it from the other.
 
-**What remains.** The record is not found under another absolute path, or if the first command had no `--resume`. `promises.md` says so.
+**What remains.** The record is not found under another absolute path, as `promises.md` says. A first command without `--resume` was [bug 2557](2557-a-first-command-without-resume-hides-the-witness.md).
 
 **Test.** `a_repeated_command_that_finds_only_empty_disks_begins_anew_only_at_the_users_word` in `tests/cli/witness/test_witness.py`.

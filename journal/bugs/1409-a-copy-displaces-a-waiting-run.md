@@ -14,8 +14,7 @@ Each member now has a second digest, of its address without the port, its host n
 
 **The price.** To move a run to wholly other machines, the user must end those that still wait, as the refusal says. A start that has any of the run's machines does not watch the record, as before.
 
-**What remains open.** A process that was itself restarted during the wait knows no claim, and renews nothing. Nor does one that cannot reach the witness.
-If that is the lowest rank present, the copy takes the run over as before.
+**The rest.** Up to 0.10.0, a process that was itself restarted during the wait knew no claim, and renewed nothing. Nor did any other if the lowest rank could not reach the witness. Both were mended with [bug 2644](2644-a-copy-takes-over-during-a-build.md).
 
 **Test.** `nor_a_run_that_waits_for_its_first_machine` in `tests/cli/witness/test_witness.py`, for a paused and a dead machine. `a_restarted_rank_cannot_win_the_run_back` shows that a displaced run ends with status 3.
-`nor_one_whose_waiting_process_has_been_restarted` is an expected failure.
+`nor_one_whose_waiting_process_has_been_restarted` shows the rest.

@@ -156,4 +156,6 @@ def test_only_a_kept_run_leaves_a_record_with_its_witness(options, tmp_path):
     text = NETWORK + "nest.Simulate(25)"
     with Machines(tmp_path, text, 3, *EVICTING, "--witness", "../given", *options) as machines:
         assert machines.ends() == [(0, "")] * 3
-    assert len([*tmp_path.rglob("*spikemux-witness*")]) == len([*tmp_path.glob("given/*")]) == bool(options)
+    records = [each for each in tmp_path.rglob("*spikemux-witness*") if ".spikemux-user-" not in str(each)]
+    assert records == [*tmp_path.glob("given/spikemux-*")] and len(records) == bool(options)
+    assert len([*tmp_path.glob("given/*")]) == 2 * bool(options)  # with its pointer

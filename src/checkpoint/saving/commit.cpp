@@ -157,9 +157,8 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
 
 void declare_saved(const Context& context, Mark mark, Keeper& record, std::vector<Holders> holders,
                    std::optional<Digest> history) {
+  // First, since one disk's mark is enough to report the step.
   if (context.witness_name) context.witness->name_save(context, mark, history);
-  // One disk's mark is enough to report the step.
-  if (context.witness_name) context.communicator.barrier(checkpoint_channel);
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     Whereabouts where{.parts = std::move(holders)};

@@ -1,10 +1,13 @@
 #include "checkpoint/witness/custody.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 
+#include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/witness/folder_calls.hpp"
 
 namespace spikemux::checkpoint {
@@ -16,20 +19,35 @@ std::string normal_address(const std::string& address) {
   return (path.has_filename() ? path : path.parent_path()).string();
 }
 
+/// For a place that the run can do without.
+constexpr Duration longest_side_call = std::chrono::seconds(10);
+
+/// Users may share a place, and each must be able to write their own pointers.
+std::string pointers_in(const std::string& place) {
+  return fmt::format("{}{}{}{}", place, place.ends_with('/') ? "" : "/", pointer_folder_prefix, geteuid());
+}
+
+[[noreturn]] void refuse_blind_start(const std::string& why) {
+  throw InputError(fmt::format(
+      "cannot tell whether the run has gone further on other disks: {}; mend that, or if it has not, "
+      "add --new-witness",
+      why));
+}
+
 }  // namespace
 
 void Custody::inquire(const Inquiry& inquiry) {
   is_start_ = inquiry.is_start;
-  Patience patience(
-      communicator_, observer_, is_start_,
-      inquiry.stored && inquiry.is_start
+  Patience patience = this->patience(
+      inquiry.is_start && inquiry.stored
           ? "; if the run's witness is lost for good, give another as --witness, with --new-witness"
           : "");
   offers_run_folder_ = inquiry.offers_run_folder;
   const std::string given = normal_address(options_.witness.address);
   if (first_key_ == 0) first_key_ = options_.witness.key;
   if (first_key_ == 0) first_key_ = options_.id != 0 ? options_.id : new_key();
-  WitnessName name = inquiry.stored.value_or(WitnessName{"", first_key_});
+  WitnessName name =
+      follow_pointer(given, inquiry, patience).value_or(inquiry.stored.value_or(WitnessName{"", first_key_}));
   int moves = 0;
   for (found_ = search(name, given, inquiry, patience); found_.seen.record && !found_.seen.speaks();) {
     name = found_.seen.record->moved_to.value();
@@ -51,20 +69,67 @@ void Custody::inquire(const Inquiry& inquiry) {
   choose(given);
 }
 
+/// The record that a pointer names for this run, if that is newer than what its disks name.
+std::optional<WitnessName> Custody::follow_pointer(const std::string& given, const Inquiry& inquiry,
+                                                   Patience& patience) {
+  if (options_.witness.pointer_key == 0 || (inquiry.stored && !inquiry.is_start)) return {};
+  std::vector<std::string> places = candidates();
+  if (!given.empty() && std::ranges::count(places, given) == 0) places.insert(places.begin(), given);
+  const bool takes_any_run =
+      inquiry.is_start && options_.witness.key != 0 && !inquiry.has_marks && !inquiry.stored;
+  std::optional<WitnessRecord> newest;
+  const auto rank = [&](const WitnessRecord& pointer) {
+    return std::pair(pointer.claim == options_.id, pointer.epoch);
+  };
+  for (const std::string& place : places) {
+    const WitnessName name{pointers_in(place), options_.witness.pointer_key};
+    // The given witness is waited for, and only where it counts.
+    const Testimony seen = place == given && inquiry.rests_on_search() ? line_to(name).read(patience)
+                                                                       : look(name, inquiry, patience).seen;
+    if (seen.version && !seen.record && inquiry.rests_on_search())
+      refuse_blind_start(fmt::format("a pointer to a witness in {} is damaged", name.address));
+    if (!seen.record || !seen.record->moved_to) continue;
+    const bool is_news =
+        seen.record->claim == options_.id ? seen.record->epoch > inquiry.stored_in : takes_any_run;
+    if (is_news && (!newest || rank(*seen.record) > rank(*newest))) newest = seen.record;
+  }
+  return newest ? newest->moved_to : std::nullopt;
+}
+
+/// At a place that the run may never have used.
+Custody::Source Custody::look(const WitnessName& name, const Inquiry& inquiry, Patience& patience) {
+  const bool is_strict = inquiry.rests_on_search();
+  WitnessLine& line = line_to(name);
+  const std::optional<Testimony> seen = line.look(patience, is_strict ? Duration::max() : longest_side_call);
+  if (!seen && is_strict) refuse_blind_start(patience.cause());
+  if (seen && seen->version) return {&line, *seen};
+  if (seen && &line != found_.line && &line != target_.line) lines_.erase({name.address, name.key});
+  return {};
+}
+
+void Custody::leave_pointers(Epoch epoch) {
+  const std::uint64_t key = options_.witness.pointer_key;
+  const WitnessName own = name().value();
+  // A record in the run's folder is removed with the run.
+  if (key == 0 || own.address == normal_address(options_.folder)) return;
+  const WitnessRecord pointer{.key = key, .claim = options_.id, .epoch = epoch, .moved_to = own};
+  Patience patience = this->patience();
+  while (!line_to({pointers_in(own.address), key}).point(patience, pointer, Duration::max())) continue;
+  for (const Path& folder : options_.witness.pointer_places) {
+    const std::string place = normal_address(folder);
+    // A home folder may be read-only on the machines that compute.
+    if (place != own.address) line_to({pointers_in(place), key}).point(patience, pointer, longest_side_call);
+  }
+}
+
 /// The place with the latest record of that key, or else with a damaged one. The user may have given its
-/// folder another name. And if no file names a witness, a crash may have come first, or all disks may be
-/// older.
+/// folder another name. And if nothing names a witness, a crash may have come before the pointer, or release
+/// 0.10.0 may have left none.
 Custody::Source Custody::search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
                                 Patience& patience) {
   std::vector<std::string> places = {name.address, given};
-  if (given.empty() && (name.address.empty() || inquiry.accepts_new_witness)) {
-    for (const std::string& folder : candidates()) {
-      // A read writes, which a run that has only had one disk must not do in the user's folders.
-      std::error_code ignored;
-      if (inquiry.may_have_one || std::filesystem::exists(record_in_witness(folder, name.key), ignored))
-        places.push_back(folder);
-    }
-  }
+  if (given.empty() && (name.address.empty() || inquiry.accepts_new_witness))
+    std::ranges::copy(candidates(), std::back_inserter(places));
   if (given == name.address) places.front().clear();
   std::erase(places, "");
   const auto rank = [](const Source& source) {
@@ -73,18 +138,22 @@ Custody::Source Custody::search(const WitnessName& name, const std::string& give
   };
   Source latest;
   for (const std::string& place : places) {
-    WitnessLine& line = line_to({place, name.key});
     const bool is_named = place == name.address && !inquiry.accepts_new_witness;
     const bool must_exist = is_named && !inquiry.is_start && (given.empty() || given == place);
-    Source source{&line,
-                  is_named || place == given ? line.read(patience, must_exist) : line.glance(patience)};
+    Source source;
+    if (is_named || place == given) {
+      source.line = &line_to({place, name.key});
+      source.seen = source.line->read(patience, must_exist);
+    } else {
+      source = look({place, name.key}, inquiry, patience);
+    }
     if (rank(source) > rank(latest)) latest = std::move(source);
   }
   return latest;
 }
 
 bool Custody::has_changed() {
-  Patience patience(communicator_, observer_, is_start_);
+  Patience patience = this->patience();
   return found_.line->read(patience, true).version != found_.seen.version;
 }
 
@@ -93,7 +162,7 @@ std::optional<WitnessName> Custody::name() const {
 }
 
 void Custody::choose(const std::string& address) {
-  Patience patience(communicator_, observer_, is_start_);
+  Patience patience = this->patience();
   WitnessLine& line = line_to({address, key_});
   target_ = {&line, line.read(patience)};
 }
@@ -118,7 +187,7 @@ bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const 
   if (!take(found_, own, claims, [&](const NamedSave& saved) { return saved.order() == copied.order(); }))
     return false;
   // The user may have copied the old record to the new place, where old disks would find it.
-  Patience patience(communicator_, observer_, is_start_);
+  Patience patience = this->patience();
   WitnessLine& copy = line_to({target_.line->name().address, own.key});
   for (Testimony seen; (seen = copy.read(patience)).speaks();) copy.claim(patience, seen.version, own);
   return true;
@@ -128,7 +197,7 @@ bool Custody::claim(WitnessRecord own, std::vector<std::uint64_t> claims, const 
 bool Custody::take(Source& source, WitnessRecord& own, std::span<const std::uint64_t> claims,
                    const Judge& judge) {
   own.key = source.line->name().key;
-  for (Patience patience(communicator_, observer_, is_start_);;) {
+  for (Patience patience = this->patience();;) {
     if (const std::optional<WitnessRecord>& found = source.seen.record) {
       if (std::ranges::count(claims, found->claim) == 0 || !judge(found->saved)) return false;
       if (found->moved_to && found->moved_to != own.moved_to) return false;
@@ -142,7 +211,7 @@ bool Custody::take(Source& source, WitnessRecord& own, std::span<const std::uint
 }
 
 bool Custody::name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended) {
-  Patience patience(communicator_, observer_, /*is_start=*/false);
+  Patience patience(communicator_, checkpoint_channel, observer_, /*is_start=*/false);
   return target_.line->name_save(patience, epoch, step, history, has_ended);
 }
 

@@ -1,4 +1,5 @@
 // Rank 0's dealings with a run's witness: which record counts, and who may take it. See journal/witness.md.
+// await_witness_call() must follow each call that reaches a witness.
 #pragma once
 
 #include <map>
@@ -12,10 +13,15 @@ class Custody {
   /// What an epoch knows before it asks.
   struct Inquiry {
     std::optional<WitnessName> stored;
-    bool may_have_one = false;  ///< Though no file names it.
+    Epoch stored_in = 0;
+    bool has_marks = false;  ///< On any disk.
     bool accepts_new_witness = false;
+    bool accepts_loss = false;
     bool is_start = true;
     bool offers_run_folder = false;  ///< As the last candidate.
+
+    /// Whether only a pointer or a candidate can tell that the run has gone further than its disks.
+    bool rests_on_search() const { return is_start && !stored && !accepts_new_witness && !accepts_loss; }
   };
 
   /// Whether the epoch's checkpoint may follow that save.
@@ -45,6 +51,8 @@ class Custody {
   /// Swaps `own` in, with the save of the record that it replaces. That must have one of these `claims`.
   /// False if the epoch must inquire again.
   bool claim(WitnessRecord own, std::vector<std::uint64_t> claims, const Judge& judge);
+  /// After a claim.
+  void leave_pointers(Epoch epoch);
   /// False if the claim is lost.
   bool name_save(Epoch epoch, Step step, std::optional<Digest> history, bool has_ended);
 
@@ -56,6 +64,12 @@ class Custody {
 
   Source search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
                 Patience& patience);
+  std::optional<WitnessName> follow_pointer(const std::string& given, const Inquiry& inquiry,
+                                            Patience& patience);
+  Source look(const WitnessName& name, const Inquiry& inquiry, Patience& patience);
+  Patience patience(std::string advice = {}) const {
+    return {communicator_, Channel::main, observer_, is_start_, std::move(advice)};
+  }
   bool take(Source& source, WitnessRecord& own, std::span<const std::uint64_t> claims, const Judge& judge);
   std::uint64_t new_key() const { return communicator_.scheduler().random() | 1; }
   WitnessLine& line_to(const WitnessName& name);

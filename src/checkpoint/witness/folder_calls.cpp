@@ -26,6 +26,21 @@ class SystemFolderCalls final : public FolderCalls {
     return error_of(::rename(from.c_str(), to.c_str()));
   }
 
+  bool shows_nothing_at(const Path& path) override {
+    // A client remembers a missing name until it sees that its folder has changed.
+    for (const Path& folder : {path.parent_path().parent_path(), path.parent_path()})
+      refresh_attributes(folder);
+    struct statx status {};
+    const auto examine = [&](const Path& each) {
+      return error_of(::statx(AT_FDCWD, each.c_str(), 0, STATX_UID, &status));
+    };
+    if (const int error = examine(path); error != EACCES) return error == ENOENT || error == ENOTDIR;
+    for (Path closed = path; closed.has_relative_path();) {
+      if (examine(closed = closed.parent_path()) == 0) return status.stx_uid != geteuid();
+    }
+    return false;
+  }
+
   std::vector<std::string> list(const Path& folder) override {
     refresh_attributes(folder);
     return disk_->list(folder);

@@ -16,6 +16,10 @@ class FolderCalls {
   virtual int remove_folder(const Path& folder) = 0;
   virtual int rename(const Path& from, const Path& to) = 0;
 
+  /// Without a write. Whether a name is seen to be missing, or to lie in a folder that its owner keeps from
+  /// this user. Otherwise only the calls above can tell.
+  virtual bool shows_nothing_at(const Path& /*path*/) { return false; }
+
   // These throw DiskError.
   /// It may be out of date, and may lack a name that is being changed. Empty if there is no such folder.
   virtual std::vector<std::string> list(const Path& folder) = 0;
@@ -32,6 +36,7 @@ std::unique_ptr<FolderCalls> make_system_folder_calls();
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key,
                                              std::unique_ptr<FolderCalls> calls);
 
-Path record_in_witness(const Path& folder, std::uint64_t key);
+/// The last part of an address of pointers begins so.
+constexpr std::string_view pointer_folder_prefix = ".spikemux-user-";
 
 }  // namespace spikemux

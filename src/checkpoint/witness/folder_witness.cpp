@@ -63,7 +63,7 @@ class FolderWitness final : public Witness {
   FolderWitness(Path folder, std::uint64_t key, std::unique_ptr<FolderCalls> calls)
       : calls_(std::move(calls)),
         folder_(std::move(folder)),
-        record_(record_in_witness(folder_, key)),
+        record_(folder_ / fmt::format("spikemux-witness-{:016x}", key)),
         draft_prefix_(fmt::format(".{}.", record_.filename().string())) {}
 
   std::optional<Entry> read() override {
@@ -86,6 +86,8 @@ class FolderWitness final : public Witness {
     }
     fail(reason);
   }
+
+  std::optional<Entry> look() override { return calls_->shows_nothing_at(record_) ? std::nullopt : read(); }
 
   std::optional<std::string> swap(const std::optional<std::string>& from, ByteView content) override try {
     return from ? replace(*from, content) : create(content);
@@ -159,6 +161,10 @@ class FolderWitness final : public Witness {
   std::optional<std::string> create(ByteView content) {
     const std::string version = make_version(1);
     const Path draft = folder_ / (draft_prefix_ + version);
+    if (folder_.filename().native().starts_with(pointer_folder_prefix)) {
+      if (const int error = calls_->make_folder(folder_); error != EEXIST) require(error, "create", folder_);
+      calls_->sync_folder(folder_.parent_path());
+    }
     try {
       for (const Path& folder : {draft, draft / version, draft / version / keep}) {
         if (const int error = calls_->make_folder(folder); error != EEXIST) require(error, "create", folder);
@@ -206,10 +212,6 @@ class FolderWitness final : public Witness {
 };
 
 }  // namespace
-
-Path record_in_witness(const Path& folder, std::uint64_t key) {
-  return folder / fmt::format("spikemux-witness-{:016x}", key);
-}
 
 std::unique_ptr<Witness> open_folder_witness(const Path& folder, std::uint64_t key,
                                              std::unique_ptr<FolderCalls> calls) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/epoch/collectives.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
@@ -15,13 +16,19 @@ using std::chrono::seconds;
 
 constexpr Duration time_before_telling = seconds(2);
 constexpr Duration longest_pause = seconds(1);
-constexpr Duration longest_glance = seconds(10);
+constexpr Duration between_rolls = milliseconds(250);
 constexpr Duration between_looks = milliseconds(50);
 
 }  // namespace
 
-Patience::Patience(Communicator& communicator, RunObserver& observer, bool is_start, std::string advice)
+void await_witness_call(Communicator& communicator, Channel channel) {
+  while (holds_anywhere(communicator, channel, false)) continue;
+}
+
+Patience::Patience(Communicator& communicator, Channel channel, RunObserver& observer, bool is_start,
+                   std::string advice)
     : communicator_(communicator),
+      channel_(channel),
       observer_(observer),
       is_start_(is_start),
       advice_(std::move(advice)),
@@ -43,13 +50,17 @@ void Patience::go_on(const std::string& why) {
   }
   if (waited >= time_before_telling && std::exchange(told_, why) != why)
     observer_.on_witness_away(why + advice_);
+  if (began_ + waited < last_roll_ + between_rolls) return;
+  holds_anywhere(communicator_, channel_, true);
+  last_roll_ = communicator_.scheduler().now();
 }
 
 void Patience::after_failure(const std::string& why, bool is_refusal) {
   if (is_refusal && is_start_) throw InputError(why);
   go_on(cause_ = why);
   Scheduler& scheduler = communicator_.scheduler();
-  scheduler.sleep(std::clamp(limit_ - (scheduler.now() - began_), Duration(), pause_));
+  for (const TimePoint end = scheduler.now() + pause_; scheduler.now() < end; go_on(why))
+    scheduler.sleep(std::min(end - scheduler.now(), between_looks));
   pause_ = std::min(2 * pause_, longest_pause);
 }
 
@@ -78,13 +89,22 @@ Testimony WitnessLine::read(Patience& patience, bool must_exist) {
   return *seen;
 }
 
-Testimony WitnessLine::glance(Patience& patience) {
+std::optional<Testimony> WitnessLine::look(Patience& patience, Duration limit) {
   const auto seen = std::make_shared<Testimony>();
   const auto body = [this, seen] {
     held_.reset();
-    *seen = read_now(false);
+    *seen = testimony_of(witness_->look());
   };
-  return attempt(patience, body, longest_glance) ? *seen : Testimony();
+  return attempt(patience, body, limit) ? std::optional(*seen) : std::nullopt;
+}
+
+bool WitnessLine::point(Patience& patience, const WitnessRecord& pointer, Duration limit) {
+  const auto body = [=, this] {
+    const Testimony seen = read_now(false);
+    if (!seen.record || seen.record->claim != pointer.claim || seen.record->moved_to != pointer.moved_to)
+      swap(seen.version, pointer);
+  };
+  return attempt(patience, body, limit);
 }
 
 bool WitnessLine::claim(Patience& patience, const std::optional<std::string>& from,
@@ -171,9 +191,14 @@ void WitnessLine::serve() {
 
 Testimony WitnessLine::read_now(bool must_exist) {
   const std::optional<Witness::Entry> entry = witness_->read();
-  if (entry) return {entry->version, WitnessRecord::from_bytes(entry->content, name_.key)};
-  if (must_exist) throw WitnessAway(fmt::format("the run's record is missing from {}", name_.address));
-  return {};
+  if (!entry && must_exist)
+    throw WitnessAway(fmt::format("the run's record is missing from {}", name_.address));
+  return testimony_of(entry);
+}
+
+Testimony WitnessLine::testimony_of(const std::optional<Witness::Entry>& entry) const {
+  return entry ? Testimony{entry->version, WitnessRecord::from_bytes(entry->content, name_.key)}
+               : Testimony();
 }
 
 /// It never asks whether an earlier swap has taken effect, but swaps again from whatever this claim has left.

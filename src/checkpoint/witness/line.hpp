@@ -12,11 +12,17 @@ namespace spikemux::checkpoint {
 /// A run that holds its claim renews it so often, which shows others that it is live.
 constexpr Duration renewal_period = std::chrono::seconds(5);
 
-/// The time that one change of the record may take, over all its attempts.
+/// Collective, after each call that rank 0 may have made with a Patience on that channel. Returns when all
+/// have come here.
+void await_witness_call(Communicator& communicator, Channel channel);
+
+/// The time that one change of the record may take, over all its attempts. Meanwhile it calls the roll of the
+/// processes in await_witness_call(), so that a missing one is named and timed out as in any other wait.
 class Patience {
  public:
   /// It ends before the peers would blame this process for the wait. `advice` follows each reason.
-  Patience(Communicator& communicator, RunObserver& observer, bool is_start, std::string advice = {});
+  Patience(Communicator& communicator, Channel channel, RunObserver& observer, bool is_start,
+           std::string advice = {});
   Patience(const Patience&) = delete;
   Patience& operator=(const Patience&) = delete;
   ~Patience();
@@ -30,10 +36,12 @@ class Patience {
 
  private:
   Communicator& communicator_;
+  Channel channel_;
   RunObserver& observer_;
   bool is_start_;
   std::string advice_;
   TimePoint began_;
+  TimePoint last_roll_ = began_;
   Duration limit_;
   Duration pause_ = std::chrono::milliseconds(10);
   std::string cause_;
@@ -61,8 +69,10 @@ class WitnessLine {
 
   /// Tries until the witness answers. If the record `must_exist`, a missing one is taken for a lost mount.
   Testimony read(Patience& patience, bool must_exist = false);
-  /// Empty if the first attempt fails, or takes some seconds.
-  Testimony glance(Patience& patience);
+  /// One attempt of Witness::look(). Empty if that fails, or takes longer than `limit`.
+  std::optional<Testimony> look(Patience& patience, Duration limit);
+  /// One attempt to make the entry this pointer. False if that fails, or takes longer than `limit`.
+  bool point(Patience& patience, const WitnessRecord& pointer, Duration limit);
   /// One attempt. After a success, the record is renewed until it ends, or until the next read. After a
   /// failure, its outcome must be read.
   bool claim(Patience& patience, const std::optional<std::string>& from, const WitnessRecord& record);
@@ -80,6 +90,7 @@ class WitnessLine {
   bool attempt(Patience& patience, std::function<void()> body, Duration limit = Duration::max());
   void serve();
   Testimony read_now(bool must_exist);
+  Testimony testimony_of(const std::optional<Witness::Entry>& entry) const;
   void write_held();
   void swap(const std::optional<std::string>& from, const WitnessRecord& record);
 

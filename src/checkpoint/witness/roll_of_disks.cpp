@@ -56,8 +56,8 @@ struct Word {
   }
 };
 
-std::vector<CheckpointId> checkpoints_of(const Context& context) {
-  auto ids = parse_all<CheckpointId>(list_unless_broken(context.disk, checkpoints_in(context.folder)));
+std::vector<CheckpointId> checkpoints_of(Disk& disk, const Path& folder) {
+  auto ids = parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)));
   sort_newest_first(ids);
   return ids;
 }
@@ -69,7 +69,7 @@ Word word_of_site(const Context& context, const MarkFile& file) {
   };
   take_name(file.content.run, file.mark.epoch);
   if (file.format != 0) return word;
-  for (const CheckpointId& id : checkpoints_of(context)) {
+  for (const CheckpointId& id : checkpoints_of(context.disk, context.folder)) {
     if (const std::optional<StoredRun> run = run_of_checkpoint(context.disk, context.folder_of(id))) {
       take_name(*run, id.epoch);
       break;
@@ -81,7 +81,7 @@ Word word_of_site(const Context& context, const MarkFile& file) {
 /// Every disk has its probe of an epoch, and its part of a checkpoint, before any disk marks them. So a crash
 /// between two marks makes no disk look old.
 bool has_come_so_far(const Context& context, const Mark& own, const Mark& newest) {
-  const std::vector<CheckpointId> ids = checkpoints_of(context);
+  const std::vector<CheckpointId> ids = checkpoints_of(context.disk, context.folder);
   const auto probes =
       parse_all<FolderProbe>(list_unless_broken(context.disk, checkpoints_in(context.folder)));
   const bool has_epoch = own.epoch == newest.epoch ||
@@ -92,11 +92,12 @@ bool has_come_so_far(const Context& context, const Mark& own, const Mark& newest
 
 /// The first rank whose part of the saved checkpoint lies here, which tells a copy of a disk from another
 /// disk.
-std::optional<Rank> place_of_site(const Context& context, const Mark& newest) {
-  for (const CheckpointId& id : checkpoints_of(context)) {
+std::optional<Rank> place_of_site(Disk& disk, const Path& folder, const Mark& newest) {
+  for (const CheckpointId& id : checkpoints_of(disk, folder)) {
     if (id.step != newest.saved || id.epoch > newest.epoch) continue;
     std::vector<Rank> ranks;
-    for (const auto& name : parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(id)))) {
+    for (const auto& name :
+         parse_all<PartName>(list_unless_broken(disk, checkpoints_in(folder) / id.name()))) {
       if (!name.copy) ranks.push_back(name.part);
     }
     return ranks.empty() ? std::nullopt : std::optional(std::ranges::min(ranks));
@@ -113,7 +114,8 @@ bool lacks_an_owner(const Context& context) {
     std::uint32_t is_copy = 0;
   };
   std::vector<Held> files;
-  for (const CheckpointId& id : context.leads() ? checkpoints_of(context) : std::vector<CheckpointId>()) {
+  for (const CheckpointId& id :
+       context.leads() ? checkpoints_of(context.disk, context.folder) : std::vector<CheckpointId>()) {
     for (const auto& name : parse_all<PartName>(list_unless_broken(context.disk, context.folder_of(id))))
       files.push_back({id.epoch, id.step, name.part, name.copy ? 1U : 0U});
   }
@@ -125,7 +127,8 @@ bool lacks_an_owner(const Context& context) {
 
 }  // namespace
 
-RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
+RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered,
+                               std::span<const IdleDisk> idle_disks) {
   Communicator& communicator = context.communicator;
   MarkFile file;
   if (context.leads()) {
@@ -142,14 +145,19 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
 
   RollOfDisks roll{{.epoch = all.epoch, .saved = all.saved}};
   if (!all.witness.address.empty()) roll.witness = all.witness;
+  roll.witness_named_in = all.named_in;
   // A damaged mark, or an early release's, does not count its disks.
   const bool is_counted = all.epoch != 0 && all.disks != 0;
   if (!is_counted) roll.lacks_an_owner = lacks_an_owner(context);
   if (!is_counted || all.disks == 1) return roll;
   std::vector<std::uint64_t> places;
   if (context.leads() && (remembered >= all.epoch || has_come_so_far(context, file.mark, roll.newest))) {
-    const std::optional<Rank> place = place_of_site(context, roll.newest);
+    const std::optional<Rank> place = place_of_site(context.disk, context.folder, roll.newest);
     places.push_back(place ? *place : ~std::uint64_t{context.site()});
+  }
+  for (const IdleDisk& idle : idle_disks) {
+    if (context.rank() == 0 && idle.epoch == all.epoch && idle.saved == all.saved)
+      places.push_back(idle.first_part);
   }
   places = concatenate_all(communicator, places);
   roll.wanted = all.disks;
@@ -158,3 +166,11 @@ RollOfDisks call_roll_of_disks(const Context& context, Epoch remembered) {
 }
 
 }  // namespace spikemux::checkpoint
+
+std::optional<spikemux::IdleDisk> spikemux::survey_idle_disk(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  const std::optional<MarkFile> file = newest_mark_file(disk, folder, list_record(disk, folder));
+  const std::optional<Rank> place =
+      file && file->format != 0 ? place_of_site(disk, folder, file->mark) : std::nullopt;
+  return place ? std::optional(IdleDisk{file->mark.epoch, file->mark.saved, *place}) : std::nullopt;
+}

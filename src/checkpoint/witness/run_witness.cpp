@@ -65,11 +65,13 @@ RunWitness::RunWitness(Communicator& communicator, const RunOptions& options, Ru
       options_(options),
       observer_(observer),
       custody_(communicator, options, observer),
-      stand_by_(communicator, options.witness) {}
+      stand_by_(communicator, options.witness) {
+  stand_by_.keep(own_claims(), 0);
+}
 
 void RunWitness::consult(Context& context, Epoch remembered) {
   const WitnessOptions& own = options_.witness;
-  roll_ = call_roll_of_disks(context, remembered);
+  roll_ = call_roll_of_disks(context, remembered, own.idle_disks);
   members_ = members_of(context);
   const Claims own_claims = this->own_claims();
   claims_ = union_of_all(communicator_, {own_claims.numbers.begin(), own_claims.numbers.end()});
@@ -84,11 +86,20 @@ void RunWitness::consult(Context& context, Epoch remembered) {
   accepts_loss_ = words[3] != 0;
   accepts_missing_disks_ = words[0] != 0 || own.trusts_first_machine;
 
-  if (context.rank() == 0)
-    custody_.inquire({roll_.witness, wants_one(context) || roll_.wanted > 1 || !roll_.is_whole(),
-                      words[1] != 0, is_start_, may_split() && context.sites.count() == 1});
+  const TimePoint asked = communicator_.scheduler().now();
+  if (context.rank() == 0) {
+    custody_.inquire({.stored = roll_.witness,
+                      .stored_in = roll_.witness_named_in,
+                      .has_marks = roll_.newest.epoch != 0,
+                      .accepts_new_witness = words[1] != 0,
+                      .accepts_loss = accepts_loss_,
+                      .is_start = is_start_,
+                      .offers_run_folder = may_split() && context.sites.count() == 1});
+  }
+  await_witness_call(communicator_, Channel::main);
   refuse_if(custody_.lost().empty() ? "" : describe_lost_witness());
-  refuse_rivals();
+  // What has slowed this read, such as a silent member of etcd, slows a live run's renewals too.
+  refuse_rivals(watch_for_life + (communicator_.scheduler().now() - asked));
   const WitnessRecord record = custody_.record() != nullptr ? *custody_.record() : WitnessRecord();
   // One that is behind the disks has been put back itself.
   const bool vouches = custody_.record() != nullptr && !custody_.is_displaced() &&
@@ -106,7 +117,7 @@ void RunWitness::consult(Context& context, Epoch remembered) {
 }
 
 /// Collective. A run needs all its members, so it cannot be live elsewhere if one of them is here.
-void RunWitness::refuse_rivals() {
+void RunWitness::refuse_rivals(Duration watch) {
   const WitnessRecord* const record = custody_.record();
   std::string refusal;
   bool watches = false;
@@ -124,16 +135,16 @@ void RunWitness::refuse_rivals() {
   }
   Scheduler& scheduler = communicator_.scheduler();
   // The peers take part, so that they do not time out.
-  for (const TimePoint end = scheduler.now() + watch_for_life;
+  for (const TimePoint end = scheduler.now() + watch;
        holds_anywhere(communicator_, Channel::main, watches);) {
-    if (record == nullptr) continue;
-    scheduler.sleep(std::chrono::milliseconds(200));
-    if (custody_.has_changed()) {
+    if (record != nullptr) scheduler.sleep(std::chrono::milliseconds(200));
+    if (record != nullptr && custody_.has_changed()) {
       refusal =
           fmt::format("the run is still going on in {}; stop it there first, or try this copy with branch",
                       record->place);
     }
-    watches = refusal.empty() && scheduler.now() < end;
+    await_witness_call(communicator_, Channel::main);
+    watches = record != nullptr && refusal.empty() && scheduler.now() < end;
   }
   refuse_if(refusal);
 }
@@ -170,6 +181,7 @@ void RunWitness::find_a_place(Context& context) {
     if (!obstacle_to_witness(context, folder).empty()) continue;
     address = folder;
     if (context.rank() == 0) custody_.choose(address);
+    await_witness_call(communicator_, Channel::main);
   }
   if (!address.empty()) {
     const std::uint64_t key = custody_.name().value_or(WitnessName()).key;
@@ -230,9 +242,8 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
   refuse_if(refusal);
   // The swap may take effect after rank 0 has died. Its successor must know the claim for its own.
   claims = concatenate_all(communicator_, claims);
-  remember(claims, !context.witness_name);
+  remember(context, claims, !context.witness_name);
   if (context.witness_name) {
-    if (context.rank() != 0 && !claims.empty()) stand_by_.add_claim(*context.witness_name, claims.front());
     communicator_.barrier(Channel::main);
     bool has_won = false;
     if (context.rank() == 0) {
@@ -246,21 +257,24 @@ void RunWitness::claim(const Context& context, const Simulation& simulation, Ste
                                 .place = place_of(context),
                                 .saved = saved},
                                claims_, [&](const NamedSave& named) { return objection(named).empty(); });
+      if (has_won && (is_start_ || context.witness_name != roll_.witness))
+        custody_.leave_pointers(context.epoch);
     }
+    await_witness_call(communicator_, Channel::main);
     if (!holds_anywhere(communicator_, Channel::main, has_won))
       std::rethrow_exception(go_back(context, "the witness's record has changed"));
-    remember({}, true);
+    remember(context, {}, true);
   }
   tell(context);
 }
 
 void RunWitness::name_save(const Context& context, const Mark& mark, std::optional<Digest> history) {
-  if (context.rank() != 0) return;
-  if (history) history = digest_of_history(context, mark.saved, *history);
+  if (context.rank() == 0 && history) history = digest_of_history(context, mark.saved, *history);
   // This process may have been replaced, and its abort could reach its successor's peers. The next join
   // decides.
-  if (!custody_.name_save(mark.epoch, mark.saved, history, mark.ended))
+  if (context.rank() == 0 && !custody_.name_save(mark.epoch, mark.saved, history, mark.ended))
     std::rethrow_exception(go_back(context, "another epoch has claimed the run"));
+  await_witness_call(communicator_, checkpoint_channel);
 }
 
 Claims RunWitness::own_claims() const {
@@ -270,7 +284,7 @@ Claims RunWitness::own_claims() const {
   return process.claimed_folder == options_.folder.native() ? process.claims : Claims();
 }
 
-void RunWitness::remember(std::span<const std::uint64_t> numbers, bool has_won) {
+void RunWitness::remember(const Context& context, std::span<const std::uint64_t> numbers, bool has_won) {
   Claims claims = own_claims();
   std::vector<std::uint64_t> all(numbers.begin(), numbers.end());
   for (const std::uint64_t earlier : claims.numbers) {
@@ -279,6 +293,11 @@ void RunWitness::remember(std::span<const std::uint64_t> numbers, bool has_won) 
   all.resize(claims.numbers.size());
   std::ranges::copy(all, claims.numbers.begin());
   claims.has_won |= has_won;
+  const WitnessName name = context.witness_name.value_or(WitnessName());
+  claims.address = {};
+  name.address.copy(claims.address.data(), claims.address.size() - 1);
+  claims.key = name.key;
+  stand_by_.keep(claims, context.epoch);
   communicator_.impl().claimed_folder = options_.folder;
   communicator_.impl().claims = claims;
   if (options_.witness.memory != nullptr && is_first_on_machine(communicator_))
@@ -294,6 +313,13 @@ void RunWitness::refuse_if(const std::string& own_reason) const {
 }
 
 std::string RunWitness::describe_lost_witness() const {
+  if (roll_.newest.epoch == 0 && !roll_.witness) {
+    return fmt::format(
+        "this folder's last run of this model had the witness {}, which has no intact record of it. Mount "
+        "that again, or "
+        "if you have removed that run and want to begin anew, add --new-witness",
+        custody_.lost());
+  }
   const std::string further = roll_.is_whole() || accepts_missing_disks_
                                   ? ""
                                   : "; if the run has not gone further on the disks that are missing, also "

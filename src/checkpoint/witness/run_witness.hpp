@@ -37,19 +37,19 @@ class RunWitness {
   /// The user's word does not cover what happens later.
   void on_recovered() { has_recovered_ = true; }
 
-  /// Once the checkpoint is durable, and before any mark. `history` is Simulation::history(), which only
-  /// rank 0 needs, and only if the step is a new one. A barrier must follow. If the claim is lost, it ends
-  /// the epoch.
+  /// Collective, once the checkpoint is durable, and before any mark. `history` is Simulation::history(),
+  /// which only rank 0 needs, and only if the step is a new one. It is also a barrier. If the claim is lost,
+  /// it ends the epoch.
   void name_save(const Context& context, const Mark& mark, std::optional<Digest> history);
 
  private:
   MachineMemory::Claims own_claims() const;
-  void remember(std::span<const std::uint64_t> numbers, bool has_won);
+  void remember(const Context& context, std::span<const std::uint64_t> numbers, bool has_won);
   bool has_passed_call(Step saved) const { return saved > options_.last_step && !accepts_loss_; }
   /// Whether both sides of a cut may try to go on.
   bool may_split() const { return options_.witness.is_required && !options_.witness.trusts_first_machine; }
   bool wants_one(const Context& context) const;
-  void refuse_rivals();
+  void refuse_rivals(Duration watch);
   void find_a_place(Context& context);
   void refuse_if(const std::string& own_reason) const;
   std::string describe_lost_witness() const;
@@ -59,8 +59,8 @@ class RunWitness {
   Communicator& communicator_;
   const RunOptions& options_;
   RunObserver& observer_;
-  Custody custody_;   // Only rank 0 uses it.
-  StandBy stand_by_;  // Only the others do.
+  Custody custody_;  // Only rank 0 uses it.
+  StandBy stand_by_;
   bool has_recovered_ = false;
   Epoch newest_epoch_ = 0;
 

@@ -1,4 +1,5 @@
-// Renews a run's record while rank 0 is missing, so that a run which waits for it still shows as live.
+// Renews a run's record whenever rank 0 may not be doing so, so that a run which waits or builds shows as
+// live.
 #pragma once
 
 #include <mutex>
@@ -7,8 +8,8 @@
 
 namespace spikemux::checkpoint {
 
-/// Each other process has one. It calls the witness only while all lower ranks are missing, and swaps in the
-/// very bytes that it has read. So it decides nothing, and its failures do not count.
+/// Each process has one. It calls the witness only while the run does not simulate, and swaps in what it has
+/// read. So it decides nothing, and its failures do not count.
 class StandBy {
  public:
   StandBy(Communicator& communicator, const WitnessOptions& options)
@@ -18,19 +19,22 @@ class StandBy {
   /// Waits for a call that is under way.
   ~StandBy();
 
-  /// From now on it renews the record at `name`, if that has this claim or one that was added before.
-  void add_claim(const WitnessName& name, std::uint64_t claim);
+  /// From now on it renews the record of these claims, if that has one of them. Rank 0 holds the newest
+  /// in `epoch`, which is 0 for the claims of an earlier process or call.
+  void keep(const MachineMemory::Claims& claims, Epoch epoch);
 
  private:
   void serve();
-  bool is_first_present() const;
-  void renew();
+  bool is_on_duty(Epoch claimed_in) const;
+  void renew(const MachineMemory::Claims& claims, bool has_begun_anew);
 
   Communicator& communicator_;
   const WitnessOptions& options_;
   std::mutex mutex_;
-  WitnessName name_;
-  std::vector<std::uint64_t> claims_;
+  MachineMemory::Claims claims_;
+  Epoch claimed_in_ = 0;
+  WitnessName name_;  // The task's own, and so is the next.
+  std::unique_ptr<Witness> witness_;
   std::unique_ptr<Signal> stop_;
   std::unique_ptr<Task> task_;
 };

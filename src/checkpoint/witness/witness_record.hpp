@@ -23,6 +23,7 @@ struct NamedSave {
 /// Records that point to each other, as forged ones may, must not hold a reader for ever.
 constexpr int most_moves = 10'000;
 
+/// A pointer is a record that has moved from the first. Its `claim` is the run's id, and it may be rewritten.
 struct WitnessRecord {
   std::uint64_t key = 0;
   std::uint64_t claim = 0;  ///< A random number, since two sides of a cut can count the same epochs.

@@ -22,6 +22,10 @@ class WatchedWitness final : public Witness {
     return call([](Witness& witness) { return witness.read(); });
   }
 
+  std::optional<Entry> look() override {
+    return call([](Witness& witness) { return witness.look(); });
+  }
+
   std::optional<std::string> swap(const std::optional<std::string>& from, ByteView content) override {
     return call([from, bytes = Bytes(content.begin(), content.end())](Witness& witness) {
       return witness.swap(from, bytes);

@@ -133,10 +133,8 @@ def test_a_resume_that_asks_for_more_spares_gets_them(lab):
     assert (lab.report()["first_step"], lab.report()["layout"]["hosts"]) == (200, 2)
 
 
-@needs_gates
-def test_a_spare_does_not_keep_the_users_word_for_later(lab, monkeypatch):
+def test_a_spare_does_not_keep_the_users_word_for_later(lab):
     cluster = Cluster(lab, 4).run_until(20, "--checkpoint-every", 30, "--spares", 2, *EVICT)
-    gates = Gates(lab, monkeypatch)
     lose_records(lab.path)
     runs = resume_all(cluster, *ENDLESS, NEW_WITNESS, MISSING_DISKS, LOST_STEPS)
     runs[0].when_saved_again()
@@ -144,13 +142,9 @@ def test_a_spare_does_not_keep_the_users_word_for_later(lab, monkeypatch):
         run.when_logged(WAITS)
     runs[3].stop()
     assert not {NEW_WITNESS, MISSING_DISKS, LOST_STEPS} & {*as_printed(runs[3])}
+    kill_all([runs[1]])
     (record,) = records_in(lab.path)
-    # The record goes after the old ranks' last save, and before the new ones can look for it.
-    with gates.closed("write", "disk2/status/rank") as is_starting:
-        kill_all([runs[1]])
-        is_starting()
-        runs[0].when_logged("taking in")
-        record.rename(lab.path / "unmounted")
+    record.rename(lab.path / "unmounted")
     until(
         lambda: "going on from" in runs[2].log or "record is missing" in runs[0].log.partition("taking in")[2]
     )
@@ -166,6 +160,7 @@ def test_a_machine_that_dies_while_the_witness_is_away_is_replaced_once_that_is_
     runs[0].when_logged("record is missing")
     saved = runs[0].status()["last_saved_step"]
     kill_all([runs[1]])
+    runs[0].when_logged("taking in")
     (lab.path / "unmounted").rename(record)
     when_taken_in(runs[2], saved)
 

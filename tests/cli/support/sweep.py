@@ -12,9 +12,10 @@ import shutil
 import signal
 from collections import Counter
 from fnmatch import fnmatch
+from pathlib import Path
 
 from lab import MOCKS, until
-from witnesses import copy_records
+from witnesses import copy_pointers, copy_records
 
 READS = ("open", "stat", "read", "list")
 RESULTS = ("state", "last_step", "record_digest", "sample_digest", "weights_digest", "earlier_results")
@@ -49,6 +50,7 @@ class Sweep:
         self.witness_before = lab.path / "witness-before"
         shutil.rmtree(self.witness_before, ignore_errors=True)
         copy_records(lab.path, self.witness_before)
+        copy_pointers(lab.path, self.witness_before)
         self.saved = self._saved_step()
         self.statuses, self.right, _ = self._give(self._arm("none", 1, 0, 0))
         # Drafts and epochs have other names each time.
@@ -106,6 +108,8 @@ class Sweep:
             shutil.rmtree(self.disk)
             shutil.copytree(self.before, self.disk)
             copy_records(self.witness_before, self.lab.path)
+            for place in (self.lab.path, Path.home()):
+                copy_pointers(self.witness_before, place)
 
     def _saved_step(self):
         marks = [mark for folder in self.folders for mark in (self.lab.path / folder).glob("record/saved*")]

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
 from cluster import Cluster, kill_all
@@ -21,9 +22,19 @@ def records_in(folder):
     return [*folder.glob("spikemux-witness-*")]
 
 
+def pointers_in(folder):
+    return [*folder.glob(".spikemux-user-*/spikemux-witness-*")]
+
+
 def lose_records(folder):
     for record in records_in(folder):
         shutil.rmtree(record)
+
+
+def lose_pointers(lab):
+    """As if release 0.10.0 had run, or as if the home folder were lost too."""
+    for pointer in (*pointers_in(lab.path), *pointers_in(Path.home())):
+        shutil.rmtree(pointer)
 
 
 def copy_records(source, target):
@@ -31,6 +42,14 @@ def copy_records(source, target):
     lose_records(target)
     for record in records_in(source):
         shutil.copytree(record, target / record.name)
+
+
+def copy_pointers(source, target):
+    """Likewise."""
+    for pointer in pointers_in(target):
+        shutil.rmtree(pointer)
+    for pointer in pointers_in(source):
+        shutil.copytree(pointer, target / pointer.relative_to(source))
 
 
 def refusal(runs):

@@ -4,6 +4,7 @@ import os
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
 import time
 
@@ -11,7 +12,6 @@ import pytest
 from cluster import Cluster, kill_all, signal_all, with_shorter_list
 from earlier import DATA, files_of
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
 from lab import ENDLESS, MODEL, send, until
 from witnesses import (
     LOST_STEPS,
@@ -21,6 +21,7 @@ from witnesses import (
     UnsharedCluster,
     expect_kept_steps,
     lose_records,
+    pointers_in,
     records_in,
     refusal,
     resume_all,
@@ -62,9 +63,10 @@ def test_the_first_shared_folder_becomes_the_witness(lab, shared):
     cluster.variables = {"SLURM_SUBMIT_DIR": places["job"], "HOME": places["home"]}
     runs = [cluster.run(machine, "--duration", 50) for machine in cluster.all]
     assert ends(runs) == [0, 0] and all(run.log.count(f"{TAKEN} {places[shared]}") == 1 for run in runs)
-    assert [len(os.listdir(lab.path / f"{name}s")) for name in order] == [
-        (name == "secret") + (name == shared) for name in order
-    ]
+    folders = [lab.path / f"{name}s" for name in order]
+    assert [len(records_in(each)) for each in folders] == [name == shared for name in order]
+    assert [len(pointers_in(each)) for each in folders] == [name in (shared, "home") for name in order]
+    assert not [*lab.path.rglob(".spikemux-probe-*")]
     assert all(lab.status(folder)["witness"] == places[shared] for folder in cluster.folders)
     assert f"witness          {places[shared]}\n" in lab.call("status", "run").stdout
 
@@ -233,7 +235,6 @@ def test_nor_a_run_that_waits_for_its_first_machine(lab, fault):
     cluster.finish()
 
 
-@open_bug(1409, "a process that was restarted during the wait does not renew the record")
 def test_nor_one_whose_waiting_process_has_been_restarted(lab):
     cluster = Cluster(lab, 2)
     runs = cluster.start_endless(2)
@@ -242,9 +243,31 @@ def test_nor_one_whose_waiting_process_has_been_restarted(lab):
     killed = runs[1].children()
     send(killed, signal.SIGKILL)
     until(lambda: {*runs[1].children()} - {*killed}, "a restart")
-    statuses = ends(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
-    assert statuses in ([0, 0], [2, 2])
-    demand(statuses == [2, 2], "the copy went on")
+    assert "still going on in" in refusal(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
+
+
+def test_nor_one_whose_first_member_of_etcd_is_silent(lab):
+    member = lab.enter_context(socket.socket())  # It refuses calls until it listens, and then never answers.
+    member.bind(("127.0.0.1", 0))
+    address = start_etcd(lab).replace("//", f"//127.0.0.1:{member.getsockname()[1]},")
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2, "--witness", address)
+    member.listen()
+    kill_all(runs[:1])
+    runs[1].when_waiting_for([0])
+    assert "still going on in" in refusal(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
+
+
+@needs_gates
+def test_nor_one_whose_ranks_all_answer_and_have_not_claimed_it_again(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 2), Gates(lab, monkeypatch)
+    runs = cluster.start_endless(2)
+    # As in a long build, the new epoch has joined, and has yet to ask the witness.
+    with gates.closed("write", f"{lab.path.name}/run/checkpoints/machine0-epoch") as is_held:
+        send(runs[0].when_running()["pids"][:1], signal.SIGKILL)
+        is_held()
+        assert "still going on in" in refusal(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
+    runs[0].when_saved_again()
 
 
 @pytest.mark.parametrize("machines", [1, 2])
@@ -298,6 +321,17 @@ def test_a_run_waits_for_its_witness_and_goes_on(lab):
     assert not any("going on from" in run.log for run in runs)
     cluster.stop(runs)
     cluster.finish()
+
+
+@pytest.mark.parametrize(("machines", "lost"), [(2, 1), (3, 0)])
+def test_a_dead_machine_is_named_and_timed_out_while_the_witness_is_away(lab, machines, lost):
+    kept = folder_for_witness(lab)
+    runs = Cluster(lab, machines).start_endless(machines, "--witness", kept, "--timeout", 6)
+    kept.rename(lab.path / "unmounted")
+    when_witness_is_away(runs[0])
+    kill_all([runs.pop(lost)])
+    runs[0].when_waiting_for([lost])
+    assert ends(runs) == [3] * len(runs) and f"no answer from rank {lost}" in runs[0].log
 
 
 @needs_gates

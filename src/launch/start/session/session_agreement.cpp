@@ -283,8 +283,9 @@ Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
   }
   if (newest.run != 0) return newest;
   newest.run = request_.script_run != 0 ? request_.script_run : random_id();
-  // An earlier job may have given this command on other disks, and then only its witness knows of it.
-  if (request_.resume_if_started) newest.witness_key = key_of_command(job_.folder, newest);
+  // The run may have begun on other disks, and then only its witness knows of it.
+  const bool may_go_on = request_.resume_if_started || (!unchecked_ && !request_.is_served());
+  if (may_go_on && newest.witness_key == 0) newest.witness_key = key_of_command(job_.folder, newest);
   return newest;
 }
 
@@ -400,8 +401,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   job_.is_temporary = request_.is_temporary;
   if (request_.slice_steps > 0 && !request_.model_file && !job_.scripts_return)
     job_.scripts_return = std::make_shared<ScriptsReturn>(request_.script_place, request_.asked_entries);
-  job_.witness =
-      witness_options(request_, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
+  job_.witness = witness_options(request_, agreed.model, job_.settings,
+                                 found_steps_.witness.value_or(WitnessName()).address);
   job_.witness.open = witness_opener(named_witness_);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);

@@ -1,5 +1,7 @@
 #include "launch/start/session/witness_choice.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -20,20 +22,29 @@ Path jobs_folder() {
   return std::filesystem::current_path(is_gone);
 }
 
-std::vector<Path> candidates_for(const Request& request) {
+Path secrets_folder(const Request& request) {
   const Path& secret = request.host_options.secret_file;
+  return secret.empty() ? Path() : absolute(secret).parent_path();
+}
+
+std::vector<Path> distinct(std::initializer_list<Path> given) {
   std::vector<Path> folders;
-  for (const Path& each :
-       {secret.empty() ? Path() : absolute(secret).parent_path(), jobs_folder(), path_in_variable("HOME")}) {
+  for (const Path& each : given) {
     if (!each.empty() && std::ranges::count(folders, plain_absolute(each)) == 0)
       folders.push_back(plain_absolute(each));
   }
   return folders;
 }
 
+/// The same whenever this user runs that model under that path.
+std::uint64_t pointer_key(const Path& folder, Digest model) {
+  return checksum(text_bytes(plain_absolute(folder).native()), mix(model) + geteuid()) | 1;
+}
+
 }  // namespace
 
-WitnessOptions witness_options(const Request& request, const Settings& settings, const std::string& stored) {
+WitnessOptions witness_options(const Request& request, Digest model, const Settings& settings,
+                               const std::string& stored) {
   WitnessOptions options{.trusts_first_machine = request.is_served()};
   if (request.is_temporary) return options;
   if (!settings.witness.empty()) check_witness_address(settings.witness);
@@ -42,7 +53,11 @@ WitnessOptions witness_options(const Request& request, const Settings& settings,
   if (is_new && Path(settings.witness).is_absolute() && !is_a_folder(settings.witness))
     throw InputError("--witness " + settings.witness + " is no folder; make or mount it first");
   options.address = settings.witness;
-  options.candidates = candidates_for(request);
+  const Path home = path_in_variable("HOME");
+  options.candidates = distinct({secrets_folder(request), jobs_folder(), home});
+  options.pointer_key = pointer_key(request.folder, model);
+  options.pointer_places = distinct({secrets_folder(request), home});
+  std::erase(options.pointer_places, plain_absolute(request.folder));
   // A stored --evict-after does nothing under mpirun or srun.
   options.is_required = settings.evict_after && !request.host_options.hosts.empty();
   return options;

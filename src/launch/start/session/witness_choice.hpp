@@ -8,6 +8,7 @@ namespace spikemux::launch {
 
 /// Without the user's word and the machine's memory, which change while the command goes on. `stored` is the
 /// witness that the folder names. Throws InputError for a bad address.
-WitnessOptions witness_options(const Request& request, const Settings& settings, const std::string& stored);
+WitnessOptions witness_options(const Request& request, Digest model, const Settings& settings,
+                               const std::string& stored);
 
 }  // namespace spikemux::launch
