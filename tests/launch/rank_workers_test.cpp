@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "launch/system/limits.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -47,6 +48,13 @@ class MadeUpMachine {
     return 0;
   }
 
+  /// The run stands while another rank changes its workers, and all cores are idle.
+  void stand(Duration time) {
+    workers_->change_if_due([] {});
+    figures_.time += time;
+    idle_ += time;
+  }
+
   /// Those that take part in a job.
   Worker workers() {
     std::atomic<Worker> count = 0;
@@ -85,6 +93,15 @@ TEST(RankWorkers, LeaveACoreOnceStayingHasCostAMoveAndComeBackEverLater) {
               ElementsAre(testing::HasSubstr("uses 15 of its 16 cores"), "uses all its 16 cores again"));
   EXPECT_EQ(machine.live(100, one_busy_loop()), 7);
   EXPECT_NEAR(machine.live(1000, {.are_left_idle = true}), 62, 1);
+}
+
+TEST(RankWorkers, AskForNoStopRightAfterAnotherRanks) {
+  MadeUpMachine undisturbed({1005}), machine({1005});
+  ASSERT_GT(undisturbed.live(100, {.are_left_idle = true}), 30);
+  ASSERT_EQ(machine.live(20, {.are_left_idle = true}), 0);
+  machine.stand(15s);
+  const int seconds_to_the_next_stop = machine.live(5, {.are_left_idle = true});
+  SKIP_AS_OPEN_BUG(2638, seconds_to_the_next_stop, 1);
 }
 
 TEST(RankWorkers, LeaveOnlyAsManyAsAreStillLacking) {

@@ -8,6 +8,7 @@
 
 #include "launch/start/session/fit.hpp"
 #include "spikemux/digest.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -174,6 +175,15 @@ TEST(Shares, NoiseAndPassingSlownessNeverMove) {
   const auto in_turns = [](int period, int machine) { return period / 2 % 2 == machine ? 3.0 : 6.0; };
   EXPECT_EQ(first_move(10'000, 10, noisy), std::nullopt);
   EXPECT_EQ(first_move(10'000, 10, in_turns), std::nullopt);
+}
+
+TEST(Shares, ALoadOfFourSecondsMovesNothingHoweverCheapAMoveSeems) {
+  // Each period takes a second, and a move is guessed at less.
+  const auto loaded_until = [](int last) {
+    return [last](int second, int machine) { return machine == 0 || second > last ? 0.25 : 1.0; };
+  };
+  ASSERT_EQ(first_move(1000, 0.7, loaded_until(0)), std::nullopt);
+  SKIP_AS_OPEN_BUG(2639, first_move(1000, 0.7, loaded_until(4)), testing::Optional(testing::Le(4)));
 }
 
 /// Machines that make each move that their judge asks for. A period takes 1 s with equal shares, give or take
