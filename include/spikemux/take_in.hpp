@@ -25,8 +25,4 @@ struct TakenIn {
 /// another model. If a file of `other` cannot be read, it takes the rest and then throws DiskError.
 TakenIn take_in(Disk& disk, const Path& folder, const Path& other, Kinship kinship = Kinship::same_run);
 
-/// Whether `folder` has an intact file of every part of state that `other` lists. A part has several files,
-/// so this can hold although take_in() could not read one.
-bool holds_states_of(Disk& disk, const Path& folder, const Path& other);
-
 }  // namespace spikemux

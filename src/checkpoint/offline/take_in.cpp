@@ -31,32 +31,6 @@ StoredRun verify_part(Disk& disk, const Path& file, const CheckpointId& id, Rank
   return part.run();
 }
 
-bool holds_part(Disk& disk, const Path& folder, StateKind kind, const CheckpointId& id, Rank number) {
-  for (const Path& states : states_and_copies_in(folder, kind)) {
-    for (const bool copy : {false, true}) {
-      try {
-        verify_part(disk, states / id.name() / PartName{number, copy}.name(), id, number);
-        return true;
-      } catch (const Damage&) {  // Another file may be intact.
-      }
-    }
-  }
-  return false;
-}
-
-bool holds_parts_of(Disk& disk, const Path& folder, const Path& other) {
-  for (const StateKind kind : all_state_kinds) {
-    for (const Path& states : states_and_copies_in(other, kind)) {
-      for (const auto& id : parse_all<CheckpointId>(disk.list(states))) {
-        for (const PartName& name : parse_all<PartName>(disk.list(states / id.name()))) {
-          if (!holds_part(disk, folder, kind, id, name.part)) return false;
-        }
-      }
-    }
-  }
-  return true;
-}
-
 /// Relative to `folder`: itself, and those of its kept checkpoints, which are laid out like it. A crash may
 /// have kept this disk's mark from a kept step, so kept_steps() would not do.
 std::vector<Path> folders_with_states_in(Disk& disk, const Path& folder) {
@@ -196,11 +170,4 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (kinship == Kinship::same_run) intake.take_progress();
   noting.require_no_failure(is_of_other);
   return std::move(intake).result();
-}
-
-bool spikemux::holds_states_of(Disk& disk, const Path& folder, const Path& other) {
-  using namespace checkpoint;
-  return std::ranges::all_of(folders_with_states_in(disk, other), [&](const Path& each) {
-    return holds_parts_of(disk, folder / each, other / each);
-  });
 }

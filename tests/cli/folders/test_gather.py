@@ -175,12 +175,25 @@ def test_an_intake_that_fails_is_repeated(lab, monkeypatch, passes):
 @needs_gates
 def test_a_copy_makes_up_for_a_file_that_cannot_be_read(lab, monkeypatch):
     spoil_sectors(lab, monkeypatch, leave(lab).glob("*/checkpoints/*/part*.state"))
-    assert "Input/output error" in gather(lab)
+    assert "Input/output error" in gather(lab, expect=3)
+    assert "Input/output error" in gather(lab, "--accept-lost-steps")
     lab.call("resume", "run", "--duration", 60, *ALONE)
     assert lab.report()["first_step"] == 500
     for duration in (70, 80):
         lab.call("resume", "run", "--duration", duration)
     lab.check()
+
+
+@needs_gates
+def test_a_segment_that_cannot_be_read_fails_it_whatever_the_marks_say(lab, monkeypatch):
+    """Only the first disk's mark says how much there is of a record that is spread."""
+    left = leave(lab, stays=2)
+    (segment, *_) = sorted(left.glob("warm0/record/*.spikes"))
+    spoil_sectors(lab, monkeypatch, [segment.rename(left / "warm1/record" / segment.name)])
+    shutil.rmtree(left / "warm0")
+    for mark in left.glob("warm1/record/saved*"):
+        mark.unlink()
+    assert "Input/output error" in gather(lab, expect=3)
 
 
 @needs_gates

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/reading.hpp"
-#include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/checked_json.hpp"
@@ -20,7 +19,6 @@
 #include "launch/status/report_file.hpp"
 #include "launch/system/files.hpp"
 #include "spikemux/record.hpp"
-#include "spikemux/stored_checkpoint.hpp"
 #include "spikemux/take_in.hpp"
 
 namespace spikemux::launch {
@@ -80,13 +78,6 @@ void refuse_other_history(const Path& folder, const OtherFolder& other) {
                         Course::of(other.path, other.manifest, steps_in(other.path).first)});
 }
 
-bool holds_saved_state(const Path& folder) try {
-  open_checkpoint(*make_system_disk(), folder);
-  return true;
-} catch (const Error&) {
-  return false;
-}
-
 /// Of one history, the longer log begins with the shorter.
 void take_log(const Path& folder, const Path& other, Disk& disk) {
   if (!read_manifest(folder).value().has_changes()) return;
@@ -100,30 +91,12 @@ void take_log(const Path& folder, const Path& other, Disk& disk) {
   for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
 }
 
-void take_report(const Path& folder, const Path& other, Disk& disk) try {
+void take_report(const Path& folder, const Path& other, Disk& disk) {
   if (read_ending(other)) replace_file(report_file(folder), read_file(report_file(other)).value_or(""), disk);
-} catch (const ReadFailure& failure) {  // A resume writes a new one.
-  say(fmt::format("{}; going on without that", failure.what()));
 }
 
-/// A other that has given all but the files that could not be read.
-struct Unread {
-  Path other;
-  std::string errors;
-};
-
-/// Whether other files have made up for those.
-bool can_do_without(const Path& folder, const Unread& unread) try {
-  const auto disk = make_system_disk();
-  const bool has_state =
-      (steps_in(folder).second > steps_in(unread.other).second && holds_saved_state(folder)) ||
-      (steps_in(folder) >= steps_in(unread.other) && holds_states_of(*disk, folder, unread.other));
-  return has_state && find_damage_in_record(folder, stored_steps(*disk, unread.other).recorded).empty();
-} catch (const BrokenFile&) {
-  return false;
-}
-
-void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::vector<Unread>& unread) {
+/// Adds to `unread` the errors of the files that it has had to leave out.
+void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::vector<std::string>& unread) {
   refuse_other_history(folder, other);
   const bool was_ahead = other.manifest && progress_in(other.path, *other.manifest) >
                                                progress_in(folder, read_manifest(folder).value());
@@ -134,13 +107,18 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
     taken = take_in(disk, folder, other.path, other.manifest ? Kinship::same_run : Kinship::unknown);
   } catch (const BrokenFile& error) {
     if (!other.manifest) throw;  // Its log has not been taken.
-    return unread.push_back({other.path, error.what()});
+    return unread.push_back(error.what());
   }
   for (const std::string& damage : taken.damage) say(damage);
   say(fmt::format("took in {} file{} of {}", taken.files, taken.files != 1 ? "s" : "", other.path.string()));
   if (!other.manifest && taken.files > 0)
     take_log(folder, other.path, disk);  // Only its files have shown it to be kin.
-  if (was_ahead && steps_in(folder) == steps_in(other.path)) take_report(folder, other.path, disk);
+  if (!was_ahead || steps_in(folder) != steps_in(other.path)) return;
+  try {
+    take_report(folder, other.path, disk);
+  } catch (const ReadFailure& failure) {
+    unread.emplace_back(failure.what());
+  }
 }
 
 /// Nothing for a machine that never took part, such as a spare that was not needed.
@@ -192,12 +170,12 @@ void gather_folders(const Path& folder, std::span<const Path> others, bool accep
   FolderLock::if_unused(folder, {}, [&] {
     is_in_use = false;
     const auto disk = make_guarded_disk(folder, [] {});
-    std::vector<Unread> unread;
+    std::vector<std::string> unread;
     for (const OtherFolder& each : checked) take_in_one(folder, each, *disk, unread);
-    for (const Unread& each : unread) {
-      if (!accepts_lost_steps && !can_do_without(folder, each))
-        throw DiskError(each.errors + "; mend that, or add --accept-lost-steps");
-      say(each.errors + "; going on without that");
+    // The user removes the other folders next, and an unread file may be the only one of its kind.
+    for (const std::string& errors : unread) {
+      if (!accepts_lost_steps) throw DiskError(errors + "; gather again, and if the error lasts, add --accept-lost-steps");
+      say(errors + "; going on without that");
     }
   });
   if (is_in_use) throw InputError(folder.string() + " is in use; stop its run before you gather into it");
