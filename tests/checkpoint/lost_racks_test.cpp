@@ -25,13 +25,11 @@ class SavedSteps : public StoredRuns {
     }
   }
 
-  /// Each half of the list in a row. For scattered slices, both halves, and any two neighbours fewer.
+  /// Each half of the list in a row.
   std::vector<std::vector<Path>> racks(Machine machines) const {
     std::vector<std::vector<Path>> all(machines);
     for (Machine first = 0; first < machines; ++first) {
-      const bool is_half = first == 0 || first == machines - machines / 2;
-      const Machine lost = machines / 2 - (model.has_slices && machines >= 8 && !is_half ? 2 : 0);
-      for (Machine nth = 0; nth < lost; ++nth) all[first].push_back(folder((first + nth) % machines));
+      for (Machine nth = 0; nth < machines / 2; ++nth) all[first].push_back(folder((first + nth) % machines));
     }
     return all;
   }

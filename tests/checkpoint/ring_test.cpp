@@ -69,10 +69,9 @@ struct Cluster {
   }
 
   /// A shared folder is left if any of its machines is.
-  bool is_left(Machine machine, Machine rack) const { return is_left(machine, rack, length / 2); }
-  bool is_left(Machine machine, Machine rack, Machine lost) const {
+  bool is_left(Machine machine, Machine rack) const {
     return std::ranges::any_of(up_to(count()), [&](Machine other) {
-      return site_of[other] == site_of[machine] && (place_of[other] + length - rack) % length >= lost;
+      return site_of[other] == site_of[machine] && (place_of[other] + length - rack) % length >= length / 2;
     });
   }
 
@@ -80,16 +79,6 @@ struct Cluster {
     return std::ranges::all_of(up_to(length), [&](Machine rack) {
       return std::ranges::any_of(machines, [&](Machine machine) { return is_left(machine, rack); });
     });
-  }
-
-  /// Their racks are both halves, and from eight places on any two neighbours fewer than half.
-  bool slices_outlast_each_rack(const Numbers& machines) const {
-    const auto outlast = [&](Machine first, Machine lost) {
-      return std::ranges::any_of(machines, [&](Machine machine) { return is_left(machine, first, lost); });
-    };
-    const Machine neighbours = length / 2 - (length >= 8 ? 2 : 0);
-    return outlast(0, length / 2) && outlast(length - length / 2, length / 2) &&
-           std::ranges::all_of(up_to(length), [&](Machine first) { return outlast(first, neighbours); });
   }
 
   /// Each part needs a file outside each rack, and so many files on different sites.
@@ -139,10 +128,9 @@ void check_layout(const Cluster& cluster, const Ring& ring, const CopyLayout& la
     const Numbers share = share_of(layout, rank);
     const SiteSet sites = layout.sites_for(rank, ring.sites());
     ASSERT_EQ(cluster.sites_among(share), share.size()) << rank;
-    ASSERT_TRUE(ring.are_slices_apart(sites.all())) << rank;
-    ASSERT_TRUE(!can_outlast_racks || cluster.slices_outlast_each_rack(share)) << rank;
+    ASSERT_TRUE(ring.are_apart(sites.all())) << rank;
+    ASSERT_TRUE(!can_outlast_racks || cluster.outlast_each_rack(share)) << rank;
     if (&layout == &ring.whole()) {
-      ASSERT_TRUE(!can_outlast_racks || cluster.outlast_each_rack(share)) << rank;
       ASSERT_TRUE(share.size() == cluster.files() && ring.are_enough(sites.all())) << rank;
     } else {
       ASSERT_TRUE(share.size() == 2 || (share.size() == 3 && cluster.left_out > 0)) << rank;
@@ -214,22 +202,25 @@ TEST(PlacesOfCopies, AreHalfWayRoundAPlainListAndOnePlaceFurther) {
       const Rank opposite = (rank + count / 2 * 2) % (2 * count);
       EXPECT_EQ(share_of(ring.whole(), rank), (Numbers{rank, opposite, (opposite + 2) % (2 * count)}));
       for (const CopyLayout& layout : ring.sliced())
-        EXPECT_TRUE(count >= 8 || share_of(layout, rank) == (Numbers{rank, opposite}));
+        EXPECT_EQ(share_of(layout, rank), (Numbers{rank, opposite}));
     }
   }
 }
 
-TEST(PlacesOfCopies, OfSlicesAreScatteredEvenlyAndNarrowlyFromEightMachinesOn) {
-  for (Machine count = 8; count <= 70; ++count) {
-    const Cluster cluster = Cluster::with_folders(up_to(count));
-    check_safety(cluster);
-    EXPECT_LE(most_sliced_load(cluster), count % 2 == 0 ? 2 : 2.34) << count;
-    const Ring ring = cluster.ring();
-    for (Rank rank = 0; rank < count; ++rank) {
-      std::set<Rank> holders;
-      for (const CopyLayout& layout : ring.sliced()) holders.insert(layout.holders_for(rank).front());
-      EXPECT_GE(holders.size(), count % 4 == 0 ? 3 : 2) << count << " " << rank;
-      EXPECT_LE(holders.size(), 4) << count << " " << rank;
+TEST(PlacesOfCopies, OfSlicesAreScatteredEvenlyWithinTheOppositeRack) {
+  for (const Machine size : {2, 4, 8}) {
+    for (Machine racks = 8 / std::min<Machine>(size, 4); racks <= 8; racks += 2) {
+      Cluster cluster{.site_of = up_to(racks * size), .place_of = {}, .length = racks};
+      for (const Machine machine : cluster.site_of) cluster.place_of.push_back(machine / size);
+      SCOPED_TRACE(cluster.name());
+      check_safety(cluster);
+      EXPECT_LE(most_sliced_load(cluster), 2);
+      const Ring ring = cluster.ring();
+      for (Rank rank = 0; rank < cluster.count(); ++rank) {
+        std::set<Rank> holders;
+        for (const CopyLayout& layout : ring.sliced()) holders.insert(layout.holders_for(rank).front());
+        EXPECT_GE(holders.size(), 2U) << rank;
+      }
     }
   }
 }
@@ -250,14 +241,12 @@ TEST(PlacesOfCopies, AreEvenOnTheDisksBesideASharedFolder) {
         const Cluster cluster = Cluster::with_folders(site_of);
         const Ring ring = cluster.ring();
         const Machine disks = count - sharing;
-        for (const auto& [layouts, files] : {std::pair(std::span(&ring.whole(), 1), cluster.files()),
-                                             std::pair(ring.sliced(), std::size_t{2})}) {
+        for (const auto& [layout, files] :
+             {std::pair(ring.whole(), cluster.files()), std::pair(ring.sliced().front(), std::size_t{2})}) {
           // The shared folder can take only one file of each share.
           const std::size_t even = std::max(files, ((files - 1) * count + disks - 1) / disks);
           for (Rank rank = 0; rank < count; ++rank) {
-            std::size_t held = 0;
-            for (const CopyLayout& layout : layouts) held += 1 + layout.copied_to(rank).size();
-            EXPECT_TRUE(site_of[rank] == first || held <= even * layouts.size())
+            EXPECT_TRUE(site_of[rank] == first || 1 + layout.copied_to(rank).size() <= even)
                 << cluster.name() << ", rank " << rank << " " << files;
           }
         }

@@ -24,7 +24,7 @@ std::vector<std::uint64_t> loads_after(Machine writers, const std::vector<std::u
     for (Machine own = 0; own < writers; ++own) {
       const std::optional<SiteSet>& pair = pairs[own];
       for (const Machine site : (pair ? *pair : parts[own].sites).all()) ++loads[site];
-      EXPECT_TRUE(!pair || ring.are_slices_apart(pair->all()));
+      EXPECT_TRUE(!pair || ring.are_apart(pair->all()));
     }
   }
   return loads;

@@ -48,10 +48,7 @@ std::optional<Duration> Faults::lose_disk(Process& victim) {
   cluster_.change_disk(machine_of(victim), std::move(volume));
   // Its whole rack may go with it.
   if (const Machine machines = cluster_.machines().count(); cluster_.may_lose_a_rack()) {
-    // Scattered slices outlast either half, and elsewhere two neighbours fewer.
-    const bool is_half = machine_of(victim) == 0 || machine_of(victim) == machines - machines / 2;
-    const Machine rack = machines / 2 - (machines >= 8 && !is_half ? 2 : 0);
-    for (Machine further = 1; further < rack; ++further) {
+    for (Machine further = 1; further < machines / 2; ++further) {
       const Machine machine = (machine_of(victim) + further) % machines;
       timeline_.trace(Detail::events, "FAULT and m{} with an empty one", machine);
       cluster_.lose_power(machine, downtime.value());

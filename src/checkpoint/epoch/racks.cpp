@@ -5,15 +5,12 @@
 
 namespace spikemux::checkpoint {
 
-Racks::Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank,
-             Machine scatter)
-    : length_(list_length), by_host_(hosts.count()), halves_(hosts.count()) {
-  const Machine left = places_left() + scatter;
+Racks::Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank)
+    : length_(list_length), by_host_(hosts.count()) {
+  const Machine left = places_left();
   for (Machine host = 0; host < hosts.count(); ++host) {
     std::set<Machine> places;
     for (const Rank rank : hosts.ranks_on(host)) places.insert(place_of_rank[rank]);
-    if (*places.rbegin() < length_ / 2) halves_[host] = Half::first;
-    if (*places.begin() >= places_left()) halves_[host] = Half::second;
     // What such a rack leaves lies in one gap between two of the places. Only one gap can be so wide.
     Machine before = *places.rbegin();
     for (const Machine place : places) {
@@ -25,10 +22,6 @@ Racks::Racks(const Machines& hosts, Machine list_length, std::span<const Machine
 }
 
 bool Racks::leave_one_of(std::span<const Machine> hosts) const {
-  for (const Half half : {Half::first, Half::second}) {
-    if (!hosts.empty() && std::ranges::all_of(hosts, [&](Machine host) { return halves_[host] == half; }))
-      return false;
-  }
   // If a rack takes all, so does one that is the first to take one of them.
   return std::ranges::none_of(hosts, [&](Machine one) {
     return std::ranges::all_of(hosts, [&](Machine other) {

@@ -1,4 +1,4 @@
-// Which machines can fail together: neighbours in the list, which wraps around, and either of its halves.
+// Which machines can fail together: any row of neighbours up to half of the list, which wraps around.
 #pragma once
 
 #include "spikemux/machines.hpp"
@@ -8,9 +8,7 @@ namespace spikemux::checkpoint {
 class Racks {
  public:
   /// A host may have several places in the list, as a shared folder has. It is lost only with all of them.
-  /// The neighbours are half of the list less `scatter`.
-  Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank,
-        Machine scatter = 0);
+  Racks(const Machines& hosts, Machine list_length, std::span<const Machine> place_of_rank);
 
   /// Whether each rack leaves one of these hosts.
   bool leave_one_of(std::span<const Machine> hosts) const;
@@ -26,11 +24,8 @@ class Racks {
     Machine count = 0;
   };
 
-  enum class Half { neither, first, second };
-
   Machine length_;
   std::vector<Starts> by_host_;
-  std::vector<Half> halves_;  // by host
 };
 
 }  // namespace spikemux::checkpoint

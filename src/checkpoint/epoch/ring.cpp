@@ -14,8 +14,8 @@ namespace {
 /// Of slices. With one, the neighbours of an evicted machine would each take a further share whole.
 constexpr std::size_t turns_after_eviction = 8;
 
-/// In a shorter list, scattering would leave hardly any neighbours protected.
-constexpr Machine least_scattered_list = 8;
+/// Among fewer disks, scattering would gain little.
+constexpr Machine least_scattered_disks = 8;
 
 /// The process of the `other` group that stands for `rank`.
 Rank counterpart(const Machines& groups, Rank rank, Machine other) {
@@ -40,10 +40,6 @@ Machines hosts_of(const Machines& sites, const Machines& list) {
 }
 
 Racks racks_of(const Machines& hosts, const FullList& list) { return {hosts, list.length, list.places}; }
-
-Racks slice_racks_of(const Machines& hosts, const FullList& list) {
-  return {hosts, list.length, list.places, list.length >= least_scattered_list ? ShareChoice::scatter : 0};
-}
 
 }  // namespace
 
@@ -85,8 +81,7 @@ Ring::Ring(const Machines& machines, const Machines& sites, const Machines& list
     : sites_(sites),
       hosts_(hosts_of(sites, list)),
       racks_(racks_of(hosts_, list_of_racks(hosts_, list, full_list))),
-      slice_racks_(slice_racks_of(hosts_, list_of_racks(hosts_, list, full_list))),
-      scatters_(sites.count() > 1 && sites.count() + full_list.left_out >= least_scattered_list) {
+      scatters_(hosts_.count() < sites.count() && sites.count() + full_list.left_out >= least_scattered_disks) {
   if (sites.count() == 1) {
     layouts_.assign(2, CopyLayout(machines, {}));
     return;
@@ -102,15 +97,13 @@ Ring::Ring(const Machines& machines, const Machines& sites, const Machines& list
                      {machine, machine_at(list.count() / 2), machine_at(list.count() / 2 + 1)}});
   }
   const Racks today = racks_of(hosts_, list_of_racks(hosts_, list, {}));
-  const ShareChoice choice(seats, racks_, today);
+  const ShareChoice choice(std::move(seats), racks_, today);
   const bool has_third_file = sites.count() > 2 && sites.count() + full_list.left_out >= 4;
   layouts_.emplace_back(machines, has_third_file ? choice.with_three_files() : choice.in_turns({}));
 
   ShareChoice::Turns turns{scatters_ ? ShareChoice::turns_to_scatter(machines.count()) : 1, scatters_};
   if (full_list.left_out > 0) turns = {turns_after_eviction, scatters_, true};
-  // Today's list may be too short to be scattered, so it gets no say in that.
-  const std::vector<Share> shares =
-      ShareChoice(std::move(seats), slice_racks_, scatters_ ? slice_racks_ : today).in_turns(turns);
+  const std::vector<Share> shares = choice.in_turns(turns);
   const Machine opposite = (scatters_ ? choice.in_turns({}) : shares)[0][1];
   opposite_of_first_ = sites.of(machines.ranks_on(opposite).front());
   for (std::size_t first = 0; first < shares.size(); first += machines.count())
@@ -127,15 +120,11 @@ const CopyLayout& Ring::layout_for(const Chain& chain) const {
   return chain.empty() ? whole() : layout_for(chain.links.back());
 }
 
-bool Ring::are_apart(std::span<const Machine> sites) const { return outlast(racks_, sites); }
-
-bool Ring::are_slices_apart(std::span<const Machine> sites) const { return outlast(slice_racks_, sites); }
-
-bool Ring::outlast(const Racks& racks, std::span<const Machine> sites) const {
+bool Ring::are_apart(std::span<const Machine> sites) const {
   std::vector<Machine> hosts;
   for (const Machine site : sites) hosts.push_back(hosts_.of(sites_.ranks_on(site).front()));
   const std::size_t count = std::set(hosts.begin(), hosts.end()).size();
-  return count < 2 ? count == hosts_.count() : racks.leave_one_of(hosts);
+  return count < 2 ? count == hosts_.count() : racks_.leave_one_of(hosts);
 }
 
 bool Ring::are_enough(std::span<const Machine> sites) const {

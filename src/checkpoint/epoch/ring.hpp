@@ -1,9 +1,9 @@
 // Where the copies of a file go, and whether the places of a file are far enough apart.
 //
 // Machines that fail together, such as those of a rack, are mostly close in the list. So no half of the
-// user's list may hold all files of a part. Within that rule, the disks get even loads. Slices are
-// scattered a little, so that several disks share the sending after a loss. journal/where-copies-lie.md and
-// journal/shards.md have the reasons.
+// user's list may hold all files of a part. Within that rule, the disks get even loads. Where a rack or a
+// host has several disks, slices are scattered among them, so that they share the sending after a loss.
+// journal/where-copies-lie.md and journal/every-copy-after-a-recovery.md have the reasons.
 #pragma once
 
 #include "checkpoint/epoch/even_loads.hpp"
@@ -70,18 +70,13 @@ class Ring {
 
   /// Whether one of these sites is left when a host or a rack is lost.
   bool are_apart(std::span<const Machine> sites) const;
-  /// The same for slices, whose racks are the two halves of the list, and somewhat fewer neighbours.
-  bool are_slices_apart(std::span<const Machine> sites) const;
   /// Whether they are apart, and as many as a whole checkpoint has.
   bool are_enough(std::span<const Machine> sites) const;
 
  private:
-  bool outlast(const Racks& racks, std::span<const Machine> sites) const;
-
   Machines sites_;
   Machines hosts_;
   Racks racks_;
-  Racks slice_racks_;
   bool scatters_ = false;
   Machine opposite_of_first_ = 0;
   std::vector<CopyLayout> layouts_;

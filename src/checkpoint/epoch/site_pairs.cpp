@@ -41,7 +41,7 @@ class PairChoice {
     total_settled_ += 2 * bytes_of(parts);
     std::vector<std::size_t> close;
     for (std::size_t nth = 0; nth < parts.size(); ++nth) {
-      if (ring_.are_slices_apart(parts[nth].sites.all())) {
+      if (ring_.are_apart(parts[nth].sites.all())) {
         for (const Machine site : parts[nth].sites.all()) sites_[site].settled += parts[nth].bytes;
         continue;
       }
@@ -123,7 +123,7 @@ std::vector<Machine> substitutes_for(const Ring& ring, const SiteSet& held,
                                      std::span<const std::uint64_t> room, std::uint64_t least_room) {
   const auto suffice = [&](std::vector<Machine> added) {
     std::ranges::copy(held.all(), std::back_inserter(added));
-    return ring.are_slices_apart(added);
+    return ring.are_apart(added);
   };
   std::vector<Machine> roomy;
   for (Machine site = 0; site < room.size(); ++site) {

@@ -10,7 +10,7 @@ namespace {
 bool has_close_noted_part(const Context& context, const Link& link, const PartSurvey& parts) {
   const auto is_close = [&](const ApartNote& note) {
     return note.disks == context.sites.count() && note.part < parts.places.size() &&
-           !context.ring.are_slices_apart(parts.places[note.part].sites.all());
+           !context.ring.are_apart(parts.places[note.part].sites.all());
   };
   return std::ranges::any_of(states_and_copies_in(context.folder, link.kind()), [&](const Path& states) {
     return std::ranges::any_of(

@@ -124,7 +124,7 @@ bool place_files(const Context& context, std::span<MissingFile> files, std::span
 bool lands_close(const Context& context, const MissingFile& file, std::span<const std::uint64_t> room) {
   SiteSet sites = file.held;
   for (const Rank to : file.to) sites.add(context.sites.of(to));
-  return !context.ring.are_slices_apart(sites.all()) &&
+  return !context.ring.are_apart(sites.all()) &&
          substitutes_for(context.ring, file.held, room, 0).size() == 1;
 }
 

@@ -18,7 +18,7 @@ constexpr int most_attempts_to_add = 8;
 
 std::vector<Link> close_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
   const auto is_apart = [&](const PartPlace& place) {
-    return context.ring.are_slices_apart(place.sites.all());
+    return context.ring.are_apart(place.sites.all());
   };
   std::vector<Link> close;
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
@@ -93,7 +93,7 @@ Plan plan_additions(const Context& context, Stock stock) {
     for (const PlacedPart& part : parts) {
       before.push_back(part.sites);
       after.push_back(part.sites);
-      if (context.ring.are_slices_apart(part.sites.all())) continue;
+      if (context.ring.are_apart(part.sites.all())) continue;
       const std::vector<Machine> added =
           substitutes_for(context.ring, part.sites, stock.room, room_for(part));
       if (part.sites.all().size() + added.size() > SiteSet::capacity) continue;

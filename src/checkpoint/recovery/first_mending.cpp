@@ -17,7 +17,7 @@ std::optional<SiteSet> with_enough_sites(const Ring& ring, const SiteSet& held,
   const auto suffice = [&] {
     std::vector<Machine> all = others;
     std::ranges::copy(held.all(), std::back_inserter(all));
-    return ring.are_enough(all) && ring.are_slices_apart(all);
+    return ring.are_enough(all);
   };
   if (!suffice()) return {};
   for (auto nth = std::ssize(others); nth-- > 0;) {

@@ -177,7 +177,7 @@ PartSurvey sum_up(const Context& context, std::span<Holding> holdings, std::span
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
     survey.is_twice_and_apart = survey.is_twice_and_apart && holding.own_files > 1 &&
-                                context.ring.are_slices_apart(holding.sites.all());
+                                context.ring.are_apart(holding.sites.all());
     survey.has_all_copies = survey.has_all_copies && survey.is_twice_and_apart &&
                             (holding.links > 0 || context.ring.are_enough(holding.sites.all()));
     survey.has_foreign_suppliers = survey.has_foreign_suppliers || holding.must_send != 0;
