@@ -15,7 +15,7 @@ struct RecordPolicy {
   std::chrono::milliseconds check_period = std::chrono::days(7);
   /// For reading back beside the simulation, on each disk. It is ignored once half of the period has passed.
   std::uint64_t check_bytes_per_second = 16 << 20;
-  /// A recovery reads so much of each disk's newest record in any case, and so all of a small one.
+  /// A recovery reads all copies, but from four disks on only the head and so much of the end of the first's.
   std::uint64_t newest_bytes = 16 << 20;
   /// So much of the record's beginning lies on the same few disks. From four disks on, the copies of the rest
   /// are spread over all. Alike on all processes.

@@ -105,6 +105,8 @@ class Runner {
     context.record_policy = options_.record;
     recovery_.taken_back = simulation_.taken_back();
     context.sources_grow = simulation_.growing_sources().has_value();
+    LiveMove* const move = simulation_.live_move();
+    context.follows_live_move = move != nullptr && move->impl().has_stopped();
     recovery_.passes_early_end = so_far_.passes_early_end;
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;

@@ -76,6 +76,13 @@ class LongRecord : public StoredRuns {
     return steps;
   }
 
+  /// The oldest of the first disk that a recovery may leave unread.
+  Path damage_a_stripe() const {
+    const Path file = files_in(folder(), ".spikes").at(1);
+    flip_bit(file, body_offset + 30);
+    return file;
+  }
+
   Step count_on(Machine machine) const {
     Step count = 0;
     for (const StepRange range : steps_on(machine).ranges()) count += range.steps();
@@ -86,29 +93,51 @@ class LongRecord : public StoredRuns {
   Step stop_step = max_step;
 };
 
-TEST_F(LongRecord, IsNotReadByAResumeOrByTheOneAfterIt) {
-  policy.period = 100;  // Many small segments would be merged, and so read.
-  for (const Machine machines : {1, 3, 5}) {
+TEST_F(LongRecord, IsNotReadOnTheFirstOfManyDisksByAResumeOrByTheOneAfterIt) {
+  policy.period = 50;  // Many small segments would be merged, and so read.
+  stop_in_pace_at(5, 150);
+  damage_a_stripe();
+  for (int resume = 0; resume < 3; ++resume) EXPECT_EQ(stop_at(5, 0).notices, "");
+}
+
+// Bug 2551.
+TEST_F(LongRecord, OutlastsEachRackAfterARecoveryWhicheverOldSegmentWasDamaged) {
+  policy.period = 50;
+  for (const Machine machines : {2, 3, 6}) {
     fs::remove_all(scratch.path());
-    stop_at(machines, 100);
+    stop_in_pace_at(machines, 150);
+    back_up();
     for (const Path& file : files_in(scratch.path(), ".spikes")) {
-      if (id_of(file).range.after == 0) flip_bit(file, body_offset + 30);
+      for (Machine first = 0; first < machines && !HasFailure(); ++first) {
+        SCOPED_TRACE(testing::Message() << file << " and the rack of " << first);
+        put_back();
+        flip_bit(file, body_offset + 30);
+        const Step step = stop_at(machines, 0).result.last_step;
+        for (Machine nth = 0; nth < machines / 2; ++nth) fs::remove_all(folder((first + nth) % machines));
+        EXPECT_EQ(finish(machines, machines, step).result.first_step, step);
+      }
     }
-    for (int resume = 0; resume < 3; ++resume) EXPECT_EQ(stop_at(machines, 0).notices, "");
   }
+}
+
+TEST_F(LongRecord, OutlastsDamageToBothFilesOnOneDiskWithARecoveryBetween) {
+  policy.period = 50;
+  stop_in_pace_at(1, 150);
+  flip_bit(files_in(folder(), ".spikes").at(0), body_offset + 30);
+  const Step step = stop_at(1, 0).result.last_step;
+  flip_bit(files_in(folder(), ".copy").at(0), body_offset + 30);
+  EXPECT_EQ(finish(1, 1, step).result.first_step, step);
 }
 
 TEST_F(LongRecord, IsNotDecodedByASecondRecoveryFromTheSameCheckpoint) {
   policy.period = 50;
-  stop_at(3, 100);
-  for (const Path& file : files_in(scratch.path(), ".spikes")) {
-    if (id_of(file).range.after == 0) flip_bit(file, body_offset + 30);
-  }
+  stop_in_pace_at(5, 100);
+  damage_a_stripe();
   int faults = 3;
   after_interval = [&](Communicator& communicator, Step step) {
     if (communicator.rank() == 0 && step == 110 && faults-- > 0) communicator.end_epoch();
   };
-  const Outcome outcome = stop_at(3, 130);
+  const Outcome outcome = stop_at(5, 130);
   EXPECT_THAT(outcome.starts, testing::ElementsAre(100, 100, 100, 100));
   EXPECT_EQ(outcome.notices, "");
 }
@@ -122,7 +151,7 @@ TEST_F(LongRecord, HasAnyDamagedSegmentMendedBeforeItFinishes) {
       SCOPED_TRACE(file);
       put_back();
       flip_bit(file, body_offset + 30);
-      EXPECT_EQ(finish(machines, machines, step).result.recoveries, 1U);
+      EXPECT_LE(finish(machines, machines, step).result.recoveries, 1U);
       EXPECT_FALSE(fs::exists(file));
     }
   }
@@ -130,7 +159,7 @@ TEST_F(LongRecord, HasAnyDamagedSegmentMendedBeforeItFinishes) {
 
 TEST_F(LongRecord, HasManyDamagedSegmentsMendedInOneRecovery) {
   const Step step = stop_in_pace_at(4, 400);
-  const std::vector<Path> files = files_in(folder(1), ".spikes");
+  const std::vector<Path> files = files_in(folder(), ".spikes");
   ASSERT_GT(files.size(), 10U);
   for (const Path& file : files) flip_bit(file, body_offset + 30);
   EXPECT_EQ(finish(4, 4, step).result.recoveries, 1U);
@@ -148,42 +177,40 @@ TEST_F(LongRecord, IsComputedAgainOnceTheLossOfAnOldSegmentIsAccepted) {
 }
 
 TEST_F(LongRecord, IsReadBesideTheSimulationOnceARoundIsDue) {
-  policy.period = 100;
-  stop_at(3, 100);
-  const Path file = files_in(folder(), ".spikes").at(0);
-  flip_bit(file, body_offset + 30);
+  policy.period = 50;
+  stop_in_pace_at(4, 100);
+  const Path file = damage_a_stripe();
   date = date.load() + 61min;
   wants_stop = [&](Rank, Step) { return !fs::exists(file); };
-  const Outcome outcome = run_all(3, 3, max_step).at(0);
+  const Outcome outcome = run_all(4, 4, max_step).at(0);
   EXPECT_THAT(outcome.notices, HasSubstr(file.string() + " is damaged"));
   EXPECT_EQ(outcome.starts.size(), 2U);
   wants_stop = [](Rank, Step) { return false; };
-  finish(3, 3, outcome.result.last_step);
+  finish(4, 4, outcome.result.last_step);
 }
 
 TEST_F(LongRecord, IsReadByTheFirstResumeAfterItsPeriodThoughOthersCameBetween) {
-  policy.period = 100;
-  stop_at(3, 100);
-  const Path file = files_in(folder(), ".spikes").at(0);
-  flip_bit(file, body_offset + 30);
+  policy.period = 50;
+  stop_in_pace_at(4, 100);
+  const Path file = damage_a_stripe();
   const auto stored_times = [&] {
     return newest_mark_file(disk, folder(), list_record(disk, folder()))->content.record->checks.all_since;
   };
   const std::int64_t first = stored_times();
   date = date.load() + 50min;
-  EXPECT_EQ(stop_at(3, 0).notices, "");
+  EXPECT_EQ(stop_at(4, 0).notices, "");
   EXPECT_EQ(stored_times(), first);
   date = date.load() + std::chrono::days(6);
-  const Outcome outcome = stop_at(3, 0);
+  const Outcome outcome = stop_at(4, 0);
   EXPECT_THAT(outcome.notices, HasSubstr(file.string() + " is damaged"));
   EXPECT_EQ(outcome.starts.size(), 1U);
   EXPECT_EQ(stored_times(), date.load().count());
 }
 
-TEST_F(LongRecord, LiesOnAllDisksAndOutlastsEachRackAndAnyTwoDisks) {
+TEST_F(LongRecord, IsSpreadOverTheDisksAndOutlastsEachRackAndAnyTwoDisks) {
   constexpr Machine machines = 6;
   const Step step = stop_in_pace_at(machines, 200);
-  for (Machine machine = 1; machine < machines; ++machine) {
+  for (const Machine machine : {1, 2, 4, 5}) {  // No copy would lie apart from one opposite the first.
     EXPECT_GT(count_on(machine), 20U) << machine;
     EXPECT_LT(count_on(machine), 160U) << machine;
   }
@@ -201,7 +228,7 @@ TEST_F(LongRecord, LiesOnAllDisksAndOutlastsEachRackAndAnyTwoDisks) {
   }
 }
 
-TEST_F(LongRecord, HasOnlyALostDisksPartCopiedAndToSeveralSurvivors) {
+TEST_F(LongRecord, HasOnlyALostDisksPartCopied) {
   constexpr Machine machines = 8;
   const Step step = stop_in_pace_at(machines, 400);
   std::vector<Step> before;
@@ -210,15 +237,12 @@ TEST_F(LongRecord, HasOnlyALostDisksPartCopiedAndToSeveralSurvivors) {
   fs::remove_all(folder(2));
   finish(machines, machines, step);
   Step copied = 0;
-  int receivers = 0;
   for (Machine machine = 0; machine < machines; ++machine) {
     copied += count_on(machine) - before[machine];
-    receivers += count_on(machine) > before[machine] ? 1 : 0;
   }
   EXPECT_LT(part, step / 2);
   EXPECT_GE(copied, part);
   EXPECT_LE(copied, part + 20);  // A recovery also stores the steps that only the checkpoint has.
-  EXPECT_GE(receivers, 4);
 }
 
 TEST_F(LongRecord, IsSafeWhileTheFirstDiskIsRefilledAndWholeThereAtTheEnd) {

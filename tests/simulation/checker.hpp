@@ -49,8 +49,6 @@ class Checker {
   void forgive_newest_checkpoint();
   void forgive_all_checkpoints();
   /// Whether what a folder says is saved must still be there.
-  /// Otherwise a damaged segment may outlast a recovery, though not the end.
-  bool recoveries_read_all() const { return model_.record_policy().newest_bytes > 0; }
   bool trusts_marks() const { return trusts_marks_; }
 
  private:

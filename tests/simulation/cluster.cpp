@@ -385,7 +385,9 @@ void Cluster::on_start(const Process& process) {
   for (const Place& where : places_) volumes.insert(where.volume.get());
   around_.checker.check_links(volumes, *process.volume, process.started_after);
   unmended_.clear();
-  for (const Place& where : places_) where.volume->is_spoilt = false;
+  // The first of four or more disks has a third copy for readers, which the run reads back only later.
+  const bool is_first_unread = volumes.size() >= 4 && around_.model.record_policy().newest_bytes == 0;
+  for (const Place& where : std::span(places_).subspan(is_first_unread ? 1 : 0)) where.volume->is_spoilt = false;
 }
 
 void Cluster::on_exit(Process& process) {

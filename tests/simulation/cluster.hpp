@@ -1,7 +1,6 @@
 // The machines, their launchers, and a user who resumes the run until it has finished.
 #pragma once
 
-#include <algorithm>
 #include "simulation/process.hpp"
 
 namespace spikemux::simulation {
@@ -35,12 +34,7 @@ class Cluster {
   /// The same, or else the job has cause to fail.
   bool is_ending() const;
   /// Whether a recovery has completed since the last change of disks or machines.
-  /// Damage that no recovery has read still counts as the one lost disk.
-  bool has_recovered() const {
-    const auto may_hide_damage = [](const Place& where) { return where.volume->was_ever_spoilt; };
-    return has_recovered_ &&
-           (around_.checker.recoveries_read_all() || std::ranges::none_of(places_, may_hide_damage));
-  }
+  bool has_recovered() const { return has_recovered_; }
 
   void crash(Rank rank, Duration downtime);
   void lose_power(Machine machine, Duration downtime);

@@ -85,10 +85,7 @@ void Onlooker::read_record() {
   timeline_.sleep(chance.spread(10ms, 1s));
   const Cluster::Place place =
       cluster_.place(chance.one_in(2) ? 0 : chance.below(cluster_.machines().count()));
-  const auto is_spoilt = [&] {
-    return checker_.recoveries_read_all() ? place.volume->is_spoilt : place.volume->was_ever_spoilt;
-  };
-  const bool was_spoilt = is_spoilt();
+  const bool was_spoilt = place.volume->is_spoilt;
   const unsigned power_losses = place.volume->power_losses;
   const auto disk =
       make_disk(place.volume, place.computer, [&](DiskStep, const char* operation, const Path& path) {
@@ -101,9 +98,9 @@ void Onlooker::read_record() {
     if (checker_.trusts_marks()) checker_.note_saved(saved);
     checker_.check_record(*disk);
   } catch (const BrokenFile& error) {
-    if (!was_spoilt && !is_spoilt()) timeline_.fail(error.what());
+    if (!was_spoilt && !place.volume->is_spoilt) timeline_.fail(error.what());
   } catch (const FormatError& error) {
-    if (was_spoilt || is_spoilt()) return;
+    if (was_spoilt || place.volume->is_spoilt) return;
     if (place.volume->power_losses != power_losses) return;  // which a real reader does not outlive
     timeline_.fail(fmt::format("same record: an undamaged record cannot be read: {}", error.what()));
   }

@@ -98,7 +98,7 @@ void Volume::lose_client(Computer computer, Chance& chance) {
 }
 
 void Volume::spoil(const Path& file, Chance& chance) {
-  is_spoilt = was_ever_spoilt = true;
+  is_spoilt = true;
   Inode& inode = *find(file);
   if (inode.content.empty() || chance.one_in(4)) return remove(file);
   const std::size_t at = chance.below(inode.content.size());
@@ -113,14 +113,14 @@ void Volume::spoil(const Path& file, Chance& chance) {
 }
 
 void Volume::remove(const Path& path) {
-  is_spoilt = was_ever_spoilt = true;
+  is_spoilt = true;
   Inode& folder = *find(path.parent_path());
   folder.change({path.filename(), {}, nullptr});
   folder.sync();
 }
 
 void Volume::flip_a_bit(const Path& file, Chance& chance) {
-  is_spoilt = was_ever_spoilt = true;
+  is_spoilt = true;
   Bytes& content = find(file)->content;
   if (!content.empty()) content[chance.below(content.size())] ^= std::byte{1};
 }

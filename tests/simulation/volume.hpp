@@ -66,7 +66,6 @@ class Volume {
   unsigned power_losses = 0;
   /// Files may be damaged or missing, from when that was done until a recovery has mended them.
   bool is_spoilt = false;
-  bool was_ever_spoilt = false;
 
  private:
   Inode::Pointer root_ = std::make_shared<Inode>(Inode{.is_folder = true});

@@ -35,6 +35,8 @@ struct Context {
   std::optional<WitnessName> witness_name = {};  ///< Empty if the run has none.
   RecordPolicy record_policy = {};
   bool sources_grow = false;  ///< Then a whole checkpoint may have more than the placement.
+  /// Nothing has failed since the last recovery, so this one reads only what it loads or copies.
+  bool follows_live_move = false;
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {.id = id, .digest = model, .origin = origin, .witness = witness_name}; }

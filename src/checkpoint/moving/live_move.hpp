@@ -19,6 +19,8 @@ class LiveMove::Impl {
   void give_up();
   /// Alike on all processes, once it is confirmed.
   bool leads_to(Step step) const { return stopped_at_ == step; }
+  /// Likewise.
+  bool has_stopped() const { return stopped_at_.has_value(); }
   /// Collective, in place of the replay of a chain. `end` has the brief items of the step that it leads to.
   /// Returns how many steps it has replayed.
   Step restore(Replayer& host, ItemReader& end);

@@ -1,6 +1,9 @@
 #include "checkpoint/record/copy_places.hpp"
 
 #include <algorithm>
+#include <numeric>
+
+#include "checkpoint/epoch/further_sites.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -12,6 +15,12 @@ constexpr std::uint64_t stripes_for_a_site = 8;
 constexpr std::uint64_t most_least_sizes = 64;
 
 }  // namespace
+
+bool can_do_without_first(const Context& context) {
+  std::vector<Machine> others(context.sites.count() - 1);
+  std::iota(others.begin(), others.end(), 1);
+  return spreads_record(context) && context.ring.are_apart(others);
+}
 
 std::pair<std::uint64_t, Digest> SiteChoice::rank_of(Machine site, std::uint64_t seed) const {
   return {loads_[site], checksum(bytes_of(site), seed)};
@@ -35,33 +44,13 @@ std::vector<Machine> SiteChoice::candidates_beside(std::span<const Machine> hold
 }
 
 std::vector<Machine> SiteChoice::to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const {
-  if (std::ranges::count(holders, 0U) == 0) holders.push_back(0);
-  if (ring_.are_enough(holders)) return {};
-  std::vector<Machine> candidates = candidates_beside(holders, seed);
-  const auto suffice = [&](std::initializer_list<Machine> added) {
-    std::vector<Machine> all = holders;
-    all.insert(all.end(), added);
-    return ring_.are_enough(all);
+  std::erase(holders, 0U);
+  const auto suffice = [&](std::span<const Machine> others) {
+    std::vector<Machine> all(others.begin(), others.end());
+    all.push_back(0);
+    return (!does_without_first_ || ring_.are_apart(others)) && ring_.are_enough(all);
   };
-  for (const Machine one : candidates) {
-    if (suffice({one})) return {one};
-  }
-  for (const Machine one : candidates) {
-    for (const Machine other : candidates) {
-      if (other != one && suffice({one, other})) return {one, other};
-    }
-  }
-  return candidates;
-}
-
-std::optional<Machine> SiteChoice::to_be_apart(std::vector<Machine> holders, std::uint64_t seed) const {
-  const std::vector<Machine> candidates = candidates_beside(holders, seed);
-  holders.emplace_back();
-  for (const Machine site : candidates) {
-    holders.back() = site;
-    if (ring_.are_apart(holders)) return site;
-  }
-  return std::nullopt;
+  return further_sites(holders, candidates_beside(holders, seed), suffice).value();
 }
 
 const std::vector<Machine>& Stripes::holders_after(Step step) {

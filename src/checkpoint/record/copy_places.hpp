@@ -1,8 +1,9 @@
 // Which disks get the copies of the record.
 //
 // The first site holds all of it, for the readers. The *head*, which is all of a small record, also lies on
-// the other keepers. From four sites on, each later *stripe* has two copies on any other sites, so that a
-// lost disk takes only a small part. journal/a-record-of-any-age.md has the reasons.
+// the other keepers. From four sites on, each later *stripe* has two copies on other sites, which outlast
+// each rack by themselves. So a lost disk takes only a part, and no recovery has to read the first site's.
+// journal/a-record-of-any-age.md and journal/every-copy-after-a-recovery.md have the reasons.
 #pragma once
 
 #include <cstdint>
@@ -12,17 +13,17 @@
 namespace spikemux::checkpoint {
 
 inline bool spreads_record(const Context& context) { return context.sites.count() >= 4; }
+/// Whether the stripes are safe without the first site. They are not if all other sites are in one rack.
+bool can_do_without_first(const Context& context);
 
 /// Gives work to the sites that have had least. All processes make the same choices.
 class SiteChoice {
  public:
-  explicit SiteChoice(const Ring& ring) : ring_(ring), loads_(ring.sites().count()) {}
+  explicit SiteChoice(const Context& context)
+      : ring_(context.ring), does_without_first_(can_do_without_first(context)), loads_(context.sites.count()) {}
 
-  /// The fewest sites beside the first with which the `holders` are enough, if the first is counted among
-  /// them. `seed` decides among equals.
+  /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals.
   std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const;
-  /// One beside the first with which they outlast each rack, if there is any.
-  std::optional<Machine> to_be_apart(std::vector<Machine> holders, std::uint64_t seed) const;
   Machine least_loaded(std::span<const Machine> sites, std::uint64_t seed) const;
   void add_load(Machine site, std::uint64_t load) { loads_[site] += load; }
 
@@ -31,6 +32,7 @@ class SiteChoice {
   std::vector<Machine> candidates_beside(std::span<const Machine> holders, std::uint64_t seed) const;
 
   const Ring& ring_;
+  bool does_without_first_;
   std::vector<std::uint64_t> loads_;
 };
 
@@ -39,7 +41,7 @@ class Stripes {
  public:
   /// `head_bytes` is the size of the head, if that has not ended.
   Stripes(const Context& context, Step head_end, std::uint64_t head_bytes)
-      : context_(context), choice_(context.ring), head_end_(head_end), head_bytes_(head_bytes) {}
+      : context_(context), choice_(context), head_end_(head_end), head_bytes_(head_bytes) {}
 
   /// The sites for the segment that begins after that step.
   const std::vector<Machine>& holders_after(Step step);

@@ -6,6 +6,7 @@
 
 #include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/record/check_times.hpp"
+#include "checkpoint/record/copy_places.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -18,6 +19,13 @@ std::optional<MarkFile> mark_with_lists(const Context& context, const std::vecto
   std::optional<MarkFile> file = newest_mark_file(context.disk, context.folder, names);
   if (file && !file->content.run.is_named) file.reset();
   return file;
+}
+
+/// The step after which the site's segments may stay unread. Damage in a copy that the record's safety rests
+/// on must be found now, or the next lost disk could take the last one.
+Step unread_after(const Context& context, const RecordFacts& facts) {
+  if (context.follows_live_move) return 0;
+  return context.site() == 0 && can_do_without_first(context) ? facts.head_end : max_step;
 }
 
 void set_aside(Disk& disk, std::span<const Path> segments) {
@@ -61,10 +69,10 @@ void FolderSurvey::survey_own(const std::vector<std::string>& names, const std::
                               RunObserver& observer) {
   const CheckRules rules(context_.record_policy);
   check_times_ = {.all_since = rules.now()};
-  Step spared_through = 0;
+  StepRange spared;
   const std::optional<RecordFacts> facts = mark_ ? mark_->content.record : std::nullopt;
   if (facts && is_same_run(context_.run(), mark_->content.run)) {
-    spared_through = std::min(facts->held, rules.spared_through(facts->checks));
+    spared = {unread_after(context_, *facts), std::min(facts->held, rules.spared_through(facts->checks))};
     check_times_ = rules.after_recovery(facts->checks);
   }
 
@@ -73,7 +81,7 @@ void FolderSurvey::survey_own(const std::vector<std::string>& names, const std::
   for (const Series series : both_series) {
     std::vector<SegmentId>& listed = seen.at(static_cast<std::size_t>(series)) =
         earlier_segments(names, series);
-    for (const SegmentId& id : spare(listed, series, spared_through, distrusted))
+    for (const SegmentId& id : spare(listed, series, spared, distrusted))
       files.push_back({id, series});
   }
   if (spared_[0].empty() && spared_[1].empty()) check_times_ = {.all_since = rules.now()};
@@ -108,16 +116,16 @@ std::vector<SegmentId> FolderSurvey::earlier_segments(const std::vector<std::str
   return segments;
 }
 
-std::vector<SegmentId> FolderSurvey::spare(std::vector<SegmentId> segments, Series series, Step through,
+std::vector<SegmentId> FolderSurvey::spare(std::vector<SegmentId> segments, Series series, StepRange steps,
                                            const std::set<Path>& distrusted) {
   const auto index = static_cast<std::size_t>(series);
-  if (through == 0 || index >= mark_.value().content.lists.size()) return segments;
+  if (steps.empty() || index >= mark_.value().content.lists.size()) return segments;
   const SegmentList& list = mark_.value().content.lists[index];
   const Path folder = record_in(context_.folder);
-  through = std::min(through, before_newest(segments, series));
+  const Step through = std::min(steps.last, before_newest(segments, series));
   std::vector<SegmentId> spared;
   std::erase_if(segments, [&](const SegmentId& id) {
-    const bool is_spared = id.range.last <= through && !list.steps_of(id).empty() &&
+    const bool is_spared = id.range.after >= steps.after && id.range.last <= through && !list.steps_of(id).empty() &&
                            (distrusted.empty() || !distrusted.contains(folder / id.name(series)));
     if (is_spared) spared.push_back(id);
     return is_spared;

@@ -1,4 +1,4 @@
-// What one folder holds of the record. Its lister reads only the segments for which its mark does not vouch.
+// What one folder holds of the record. Its lister reads all segments but the first site's old stripes.
 #pragma once
 
 #include <set>
@@ -54,7 +54,7 @@ class FolderSurvey {
   void survey_origin(RunObserver& observer);
   std::vector<SegmentId> earlier_segments(const std::vector<std::string>& names, Series series) const;
   /// Adds the rows, and gives the other segments.
-  std::vector<SegmentId> spare(std::vector<SegmentId> segments, Series series, Step through,
+  std::vector<SegmentId> spare(std::vector<SegmentId> segments, Series series, StepRange steps,
                                const std::set<Path>& distrusted);
   Step before_newest(std::span<const SegmentId> segments, Series series) const;
   /// False if the file has vanished.

@@ -31,7 +31,7 @@ struct Stretch {
 class Restorer {
  public:
   Restorer(const Context& context, const RecordSurvey& survey, Series series, StepRange spread)
-      : context_(context), survey_(survey), series_(series), spread_(spread), choice_(context.ring) {}
+      : context_(context), survey_(survey), series_(series), spread_(spread), choice_(context) {}
 
   /// Collective.
   void find_holdings();
@@ -138,11 +138,6 @@ void Restorer::plan_stretch(const Stretch& stretch, bool may_put_off) {
   }
   if (holders.front() == 0) return;
   if (!may_put_off || stretch.holders.empty()) return add_transfer(stretch, 0);
-  if (!context_.ring.are_apart(holders)) {
-    const std::optional<Machine> further = choice_.to_be_apart(holders, seed);
-    add_transfer(stretch, further.value_or(0));
-    if (!further) return;
-  }
   refills_.push_back({stretch.range, stretch.holders[seed % stretch.holders.size()]});
 }
 
@@ -245,7 +240,7 @@ RestoredRecord restore_copies(const Context& context, const RecordSurvey& survey
     restorer.find_holdings();
     restorer.plan_head();
     // Steps that are simulated again are compared with the first site's record.
-    restorer.plan_stripes(through <= proven);
+    restorer.plan_stripes(through <= proven && can_do_without_first(context));
     restorer.copy();
     restored.share.lists.push_back(restorer.list_for(context.site(), proven));
     restored.share.steps = restorer.steps_of(context.site());

@@ -1,4 +1,4 @@
-// Reads a folder's record back beside the simulation, round after round, so that no recovery has to.
+// Reads a folder's record back beside the simulation, round after round, to find what decays between recoveries.
 #pragma once
 
 #include <atomic>
