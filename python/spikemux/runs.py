@@ -41,6 +41,8 @@ class Status:
     rates_hz: dict[str, float] = field(default_factory=dict)  # By population.
     weights: list[dict[str, Any]] = field(default_factory=list)  # By learning projection, as in the JSON.
     runaway: str = ""  # The population for which stop_above has stopped the run.
+    kept_steps_lacking_copies: list[int] = field(default_factory=list)
+    incomplete_kept_steps: list[int] = field(default_factory=list)  # No branch can begin there.
 
 
 # True shows the program's own lines. A function is given the status twice a second.

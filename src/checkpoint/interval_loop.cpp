@@ -8,6 +8,7 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/recovery/final_check.hpp"
+#include "checkpoint/recovery/kept_mending.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/keeping.hpp"
@@ -102,9 +103,6 @@ IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule
 Counts IntervalLoop::run() {
   std::exception_ptr error;
   try {
-    // A recovery may have taken a checkpoint that was stored, but not yet kept.
-    if (start_.checkpoint && is_kept_step(options_, start_.saved))
-      keep_for_good(context_, *start_.checkpoint);
     while (step_ < last_step() && advance()) {
     }
     const Counts counts = end();
@@ -184,6 +182,10 @@ bool IntervalLoop::saves_at(Step step, const Ballot& tally) const {
   const When when = options_.checkpoints.when;
   return is_kept_step(options_, step) || (when == When::periodic && step % period_steps_ == 0) ||
          (when == When::automatic && (tally.any & vote_not_yet) == 0);
+}
+
+bool IntervalLoop::keeps(Step step) const {
+  return is_kept_step(options_, step) && !std::ranges::binary_search(start_.kept, step);
 }
 
 bool IntervalLoop::advance() {
@@ -369,8 +371,10 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
 
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
 void IntervalLoop::verify_files() const {
-  if (step_ > start_.step)
-    verify_states(context_, saver_->needed_states(), start_.close_links);  // else the recovery just has
+  if (step_ > start_.step) {  // Otherwise the recovery just has.
+    verify_states(context_, saver_->needed_states(), start_.close_links);
+    mend_kept_steps(context_, saver_->newest(), false, {}, observer_);
+  }
   start_.record->verify(step_);
   context_.communicator.barrier(Channel::main);
 }
@@ -426,7 +430,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   }
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
-  job.is_kept = is_kept_step(options_, step_);
+  job.is_kept = keeps(step_);
   job.totals = simulation_.totals();
   if (context_.rank() == 0) job.history = simulation_.history(step_);
 }
@@ -462,6 +466,7 @@ void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Sl
   if (context_.keeps_record()) bytes += context_.kept_series().size() * sizes.back();
   // A single disk copies a whole checkpoint once a brief one builds on it.
   if (is_alone && follows_whole_ && form_ != Form::whole) bytes += simulation_.state_bytes();
+  if (is_alone && part_bytes > 0 && keeps(step_)) bytes += part_bytes + tail;
   follows_whole_ = form_ == Form::whole && part_bytes > 0;
   budget_.grant(context_, bytes);
 }

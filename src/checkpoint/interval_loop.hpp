@@ -52,6 +52,7 @@ class IntervalLoop {
   void begin_new_chain();
   bool is_last(const Ballot& tally) const;
   bool saves_at(Step step, const Ballot& tally) const;
+  bool keeps(Step step) const;
   Counts repeat(Counts own, const Counts& finished);
   void require_repeated(bool is_equal) const;
   [[noreturn]] void refuse_repeat(std::string_view difference) const;

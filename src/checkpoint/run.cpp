@@ -11,7 +11,9 @@
 #include "checkpoint/interval_loop.hpp"
 #include "checkpoint/moving/live_move.hpp"
 #include "checkpoint/recovery/branch_start.hpp"
+#include "checkpoint/recovery/kept_mending.hpp"
 #include "checkpoint/recovery/origin.hpp"
+#include "checkpoint/saving/keeping.hpp"
 #include "checkpoint/witness/run_witness.hpp"
 
 namespace spikemux {
@@ -134,11 +136,24 @@ class Runner {
     // The user's word holds only for this recovery, which must therefore find all that is lost.
     if (witness_.accepts_loss()) context.record_policy.newest_bytes = ~std::uint64_t{0};
     remove_unsaved_start(context, model_, origins_step_);
-    return recover(context, simulation_, recovery_, notices);
+    StartingPoint start = recover(context, simulation_, recovery_, notices);
+    if (!context.follows_live_move) restore_kept_steps(context, start, notices);
+    return start;
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
     if (is_refused) remove_probe(context);  // so the folder stays as it was
     std::rethrow_exception(unless_overtaken(context, std::current_exception()));
+  }
+
+  void restore_kept_steps(const Context& context, StartingPoint& start, RunObserver& notices) {
+    const Path kept = kept_folder(context.folder, 0).parent_path();
+    // Otherwise another user's branch might make it first.
+    if (options_.checkpoints.keep_period > 0 && context.leads()) disk_.make_folder(kept);
+    const bool is_due = start.checkpoint && is_kept_step(options_, start.saved);
+    start.kept = mend_kept_steps(context, start.checkpoint, is_due, recovery_.distrusted, notices);
+    // They were mended under their old names.
+    std::erase_if(recovery_.distrusted,
+                  [&](const Path& file) { return file.native().starts_with(kept.native()); });
   }
 
   Context join() {

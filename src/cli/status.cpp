@@ -65,7 +65,10 @@ int status(const Arguments& arguments) {
   const launch::RunStatus run = status_of(arguments.request.folder);
   const std::string doubt = launch::mention_earlier_results(arguments.request.folder);
   const sim::VitalsCourse vitals = last_vitals_of(arguments.request.folder);
-  const std::vector<Step> kept = kept_steps(*make_system_disk(), arguments.request.folder);
+  const auto disk = make_system_disk();
+  const std::vector<Step> kept = kept_steps(*disk, arguments.request.folder);
+  const std::vector<Step> lacking = kept_steps(*disk, arguments.request.folder, KeptCondition::lacks_copies);
+  const std::vector<Step> incomplete = kept_steps(*disk, arguments.request.folder, KeptCondition::incomplete);
   if (arguments.json) {
     nlohmann::ordered_json json = {{"state", name_of(run.state)},
                                    {"done_step", run.done_step},
@@ -77,6 +80,8 @@ int status(const Arguments& arguments) {
     if (!run.witness_away.empty()) json["witness_away"] = run.witness_away;
     if (!doubt.empty()) json["earlier_results"] = doubt;
     if (!kept.empty()) json["kept_steps"] = kept;
+    if (!lacking.empty()) json["kept_steps_lacking_copies"] = lacking;
+    if (!incomplete.empty()) json["incomplete_kept_steps"] = incomplete;
     if (run.runaway)
       json["runaway"] = {{"population", run.runaway->population}, {"rate_hz", rounded(run.runaway->rate_hz)}};
     if (!vitals.readings.empty()) add_vitals(json, vitals.readings.back(), vitals.legend);
@@ -86,6 +91,8 @@ int status(const Arguments& arguments) {
   fmt::print(answers(), "state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
              run.done_step, run.last_saved_step);
   if (!kept.empty()) fmt::print(answers(), "kept steps       {}\n", fmt::join(kept, " "));
+  if (!lacking.empty()) fmt::print(answers(), "lacking copies   {}\n", fmt::join(lacking, " "));
+  if (!incomplete.empty()) fmt::print(answers(), "incomplete       {}\n", fmt::join(incomplete, " "));
   if (!run.waiting_for.empty())
     fmt::print(answers(), "waiting for      {}\n", launch::name_ranks(run.waiting_for));
   if (!run.witness_away.empty())

@@ -501,11 +501,13 @@ TEST_F(Forms, ForeseeThatTheHoldersShareTheSendingInAnEviction) {
   host.bytes = 8'700'000'000;
   policy.slices_at_once = 8;
   policy.may_evict = true;
-  // Of eight machines, three hold the lost one's copies. Of four, a single one does.
-  for (const auto& [disks, link, recovery_s] :
-       {std::tuple(8U, 10s, 0), std::tuple(8U, 21s, 179), std::tuple(4U, 12s, 275)}) {
-    const checkpoint::Context many{
+  // Of two racks of four, three machines hold the lost one's copies. Without racks, a single one does.
+  for (const auto& [disks, racks, link, recovery_s] :
+       {std::tuple(8U, 2U, 10s, 0), std::tuple(8U, 2U, 21s, 179), std::tuple(8U, 8U, 21s, 499),
+        std::tuple(4U, 4U, 12s, 275)}) {
+    checkpoint::Context many{
         communicator, disk, "unused", context.placement, 1, 0, make_machines(disks, disks)};
+    many.ring = checkpoint::Ring(many.sites, many.sites, make_machines(disks, racks));
     choice.emplace(many, policy, host, checkpoint::StartingPoint{.step = step});
     for (int save = 0; save < 2; ++save) {
       after(9s);

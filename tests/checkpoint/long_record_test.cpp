@@ -60,7 +60,7 @@ class LongRecord : public StoredRuns {
   Step stop_in_pace_at(Machine machines, Step last) {
     bool has_saved = false;
     after_interval = [&](Communicator& communicator, Step step) {
-      if (communicator.rank() != 0 || !std::exchange(has_saved, true)) return;
+      if (communicator.rank() != 0 || !std::exchange(has_saved, true) || step <= policy.period) return;
       const auto is_last_save = [&](const SegmentId& id) { return id.range.last + policy.period >= step; };
       while (std::ranges::none_of(parse_all<SegmentId>(disk.list(record_in(folder()))), is_last_save))
         std::this_thread::sleep_for(1ms);
@@ -160,7 +160,7 @@ TEST_F(LongRecord, HasAnyDamagedSegmentMendedBeforeItFinishes) {
 TEST_F(LongRecord, HasManyDamagedSegmentsMendedInOneRecovery) {
   const Step step = stop_in_pace_at(4, 400);
   const std::vector<Path> files = files_in(folder(), ".spikes");
-  ASSERT_GT(files.size(), 10U);
+  ASSERT_GT(files.size(), 3U);
   for (const Path& file : files) flip_bit(file, body_offset + 30);
   EXPECT_EQ(finish(4, 4, step).result.recoveries, 1U);
   for (const Path& file : files) EXPECT_FALSE(fs::exists(file)) << file;

@@ -87,7 +87,8 @@ class ToyRun : public testing::Test {
   std::vector<Path> checkpoints(Machine machine = 0) const {
     std::vector<Path> folders;
     for (const std::string& name : disk.list(folder(machine) / "checkpoints")) {
-      if (name != "bases" && name != "copies") folders.push_back(folder(machine) / "checkpoints" / name);
+      if (name != "bases" && name != "copies" && name != "kept")
+        folders.push_back(folder(machine) / "checkpoints" / name);
     }
     return folders;
   }

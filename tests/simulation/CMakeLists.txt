@@ -43,6 +43,8 @@ math(EXPR adoptions "${seeds} / 10")
 add_test(NAME simulation.KeepsThemWhileShardsMove COMMAND fault_simulation --first 1500000000 --count ${adoptions})
 add_test(NAME simulation.KeepsThemInLiveMoves COMMAND fault_simulation --first 1125000000 --count ${adoptions})
 add_test(NAME simulation.KeepsThemWithChanges COMMAND fault_simulation --first 1100000000 --count ${adoptions})
+add_test(NAME simulation.MendsKeptSteps COMMAND fault_simulation --first 50000000 --count ${adoptions})
+add_test(NAME simulation.MendsKeptStepsWithSlices COMMAND fault_simulation --first 1050000000 --count ${adoptions})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
@@ -50,4 +52,5 @@ set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices 
                      simulation.OutlivesABadSectorInASentCopy simulation.OutlivesABadSectorInASentPart
                      simulation.KeepsThemWhileShardsMove simulation.KeepsThemInLiveMoves simulation.KeepsThemWithChanges
                      simulation.KeepsThemWithLongRecords simulation.KeepsThemWithLongRecordsAndSlices
+                     simulation.MendsKeptSteps simulation.MendsKeptStepsWithSlices
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)

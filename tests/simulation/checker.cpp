@@ -37,6 +37,8 @@ Path state_of(const Path& file) {
   return file.parent_path();
 }
 
+bool is_of_a_kept_step(const Path& file) { return file.native().find("kept") != std::string::npos; }
+
 bool is_intact(Disk& disk, const Path& part) try {
   checkpoint::PartReader(disk, part).verify();
   return true;
@@ -176,7 +178,7 @@ void Checker::check_room(const Volume& volume, Epoch epoch, Step step) {
   for (const Path& file : volume.files_in(checkpoint::checkpoints_in(run_folder))) {
     const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
     const bool is_base = file.parent_path().parent_path().filename() == "bases";
-    if (!id || is_base || id->epoch >= epoch || id->step <= step) continue;
+    if (!id || is_base || is_of_a_kept_step(file) || id->epoch >= epoch || id->step <= step) continue;
     return timeline_.fail(fmt::format("saved: the interrupted save of step {} keeps its room", id->step));
   }
 }
@@ -186,6 +188,7 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
   std::set<Path> checkpoints;
   std::set<Path> bases;
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
+    if (is_of_a_kept_step(file)) continue;
     const Path folder = state_of(file);
     (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
   }
@@ -210,12 +213,14 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
 }
 
 void Checker::forgive_newest_checkpoint() {
+  kept_.erase(kept_.lower_bound(resume_floor()), kept_.end());
   if (resume_floor() > 0) saved_.erase(resume_floor());
   trusts_marks_ = false;
 }
 
 void Checker::forgive_all_checkpoints() {
   saved_ = {0};
+  kept_.clear();
   trusts_marks_ = false;
 }
 

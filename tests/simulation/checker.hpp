@@ -33,6 +33,8 @@ class Checker {
 
   // Saved, and resume.
   void note_saved(Step step) { saved_.insert(step); }
+  void note_kept(Step step) { kept_.insert(step); }
+  const std::set<Step>& kept_steps() const { return kept_; }
   /// No epoch that begins from now on may start before it.
   Step resume_floor() const { return *saved_.rbegin(); }
   void check_start(Step step, Step floor);
@@ -57,6 +59,7 @@ class Checker {
   Reference reference_;
   std::map<Epoch, std::vector<Step>> received_;
   std::set<Step> saved_ = {0};
+  std::set<Step> kept_;
   bool trusts_marks_ = true;
 };
 

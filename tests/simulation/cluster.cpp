@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/copies.hpp"
 #include "spikemux/hubs.hpp"
 #include "spikemux/take_in.hpp"
 
@@ -110,6 +111,8 @@ Plan Cluster::draw_plan(Machines machines) {
     plan.checkpoints.fresh_at_once = std::array{0, 7, 20, 40}[mix(around_.model.seed ^ plans_.size()) % 4];
     if (mix(around_.model.seed - plans_.size()) % 2 == 0) plan.checkpoints.longest_wait_for_slices = {};
   }
+  if (around_.model.keeps_steps && mix(around_.model.seed + 7 * plans_.size()) % 4 != 0)
+    plan.checkpoints.keep_period = 1 + around_.model.last_step / (2 + mix(around_.model.seed + 7) % 6);
   return plan;
 }
 
@@ -385,9 +388,23 @@ void Cluster::on_start(const Process& process) {
   for (const Place& where : places_) volumes.insert(where.volume.get());
   around_.checker.check_links(volumes, *process.volume, process.started_after);
   unmended_.clear();
-  // The first of four or more disks has a third copy for readers, which the run reads back only later.
-  const bool is_first_unread = volumes.size() >= 4 && around_.model.record_policy().newest_bytes == 0;
-  for (const Place& where : std::span(places_).subspan(is_first_unread ? 1 : 0)) where.volume->is_spoilt = false;
+  check_copies(process.started_after);
+  for (const Place& where : std::span(places_).subspan(is_first_disk_unread() ? 1 : 0))
+    where.volume->is_spoilt = false;
+}
+
+// The first of four or more has a third copy of the record for its readers, which the run reads only later.
+bool Cluster::is_first_disk_unread() const {
+  return !has_shared_disk_ && places_.size() >= 4 && around_.model.record_policy().newest_bytes == 0;
+}
+
+void Cluster::check_copies(Step step) {
+  std::vector<const Volume*> volumes;
+  for (const Place& where : std::span(places_).first(has_shared_disk_ ? 1 : places_.size()))
+    volumes.push_back(where.volume.get());
+  const bool has_refused = std::ranges::any_of(all_processes_, &Process::has_seen_disk_error);
+  const std::string lack = find_lack_of_copies(volumes, {step, around_.checker.kept_steps(), has_refused});
+  if (!lack.empty()) timeline_.fail("resume: after a recovery, " + lack);
 }
 
 void Cluster::on_exit(Process& process) {

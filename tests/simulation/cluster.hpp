@@ -74,6 +74,9 @@ class Cluster {
   void check_nothing_betrays(const Process& sleeper);
   void on_stage(Process& process, Stage stage);
   void on_start(const Process& process);
+  bool is_first_disk_unread() const;
+  /// After a recovery to that step.
+  void check_copies(Step step);
   void on_exit(Process& process);
   bool is_stranded(const Process& process) const;
   bool is_refused_for_a_sleeper(const Process& process) const;

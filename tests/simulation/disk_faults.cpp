@@ -99,13 +99,14 @@ std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
 
 std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   std::vector<Path> files = victim.volume->files_in(run_folder);
-  // On one disk the record has a copy, and a checkpoint has none.
+  // On one disk the record and the kept steps have copies, and a checkpoint has none.
   const bool is_one_disk = cluster_.has_shared_disk() || cluster_.machines().count() == 1;
   std::erase_if(files, [&](const Path& file) {
     const auto state = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
     const auto series = file.extension() == ".copy" ? checkpoint::Series::copy : checkpoint::Series::original;
     const auto spikes = checkpoint::SegmentId::parse(file.filename().string(), series);
-    return state ? is_one_disk : !spikes || spikes->range.last > checker_.resume_floor();
+    return state ? is_one_disk && file.native().find("/kept/") == std::string::npos
+                 : !spikes || spikes->range.last > checker_.resume_floor();
   });
   if (!cluster_.has_recovered() || files.empty()) return std::nullopt;
   const Path file = chance_.pick(files);

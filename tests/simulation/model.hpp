@@ -48,6 +48,7 @@ struct Model {
   bool has_shards = false;        ///< Whether an eviction or a move leaves most neurons where they are.
   bool has_live_moves = false;    ///< Whether neurons often move, and what they have learned goes ahead.
   bool has_changes = false;       ///< Whether it is changed from outside, as by a script.
+  bool keeps_steps = false;       ///< Whether most of its jobs keep checkpoints for branches.
   bool has_long_record = false;   ///< Whether its few spikes are spread and checked as a long record is.
 };
 

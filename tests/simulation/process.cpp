@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/mark.hpp"
+#include "checkpoint/saving/keeping.hpp"
 
 namespace spikemux::simulation {
 namespace {
@@ -222,6 +223,7 @@ void Process::on_saved(Step step) {
   has_saved_since_start = step > started_after;
   if (has_saved_since_start) around_.checker.check_all_received(epoch, step, "a process reports as saved");
   around_.checker.note_saved(step);
+  if (checkpoint::is_kept_step(run_options(), step)) around_.checker.note_kept(step);
   reach(Stage::saved);
 }
 

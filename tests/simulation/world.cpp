@@ -24,6 +24,9 @@ constexpr std::uint64_t first_seed_with_live_moves = 125'000'000;
 /// Before those, the seeds from this one on are changed from outside.
 constexpr std::uint64_t first_seed_with_changes = 100'000'000;
 
+/// Before those and in the same place elsewhere, the seeds from this one on keep steps.
+constexpr std::uint64_t first_seed_with_kept_steps = 50'000'000;
+
 /// The seeds from this one on are histories of machines that are replaced and come back.
 constexpr std::uint64_t first_seed_of_histories = 2'000'000'000;
 
@@ -37,6 +40,8 @@ Model draw_model(std::uint64_t seed, Chance& chance) {
       model.has_slices && seed % (2 * first_seed_with_live_moves) >= first_seed_with_live_moves;
   model.has_changes = model.has_slices && !model.has_live_moves &&
                       seed % (2 * first_seed_with_live_moves) >= first_seed_with_changes;
+  const std::uint64_t in_eighth = seed % first_seed_with_live_moves;
+  model.keeps_steps = in_eighth >= first_seed_with_kept_steps && in_eighth < first_seed_with_changes;
   return model;
 }
 

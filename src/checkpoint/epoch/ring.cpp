@@ -81,7 +81,8 @@ Ring::Ring(const Machines& machines, const Machines& sites, const Machines& list
     : sites_(sites),
       hosts_(hosts_of(sites, list)),
       racks_(racks_of(hosts_, list_of_racks(hosts_, list, full_list))),
-      scatters_(hosts_.count() < sites.count() && sites.count() + full_list.left_out >= least_scattered_disks) {
+      scatters_(hosts_.count() < sites.count() &&
+                sites.count() + full_list.left_out >= least_scattered_disks) {
   if (sites.count() == 1) {
     layouts_.assign(2, CopyLayout(machines, {}));
     return;

@@ -25,7 +25,7 @@ class ShareChoice {
 
   struct Turns {
     std::size_t count = 1;
-    bool scatter = false;        ///< Each turn wishes for another machine near the opposite one, if that is safe.
+    bool scatter = false;  ///< Each turn wishes for another machine near the opposite one, if that is safe.
     bool may_add_files = false;  ///< Further shares get a third file where that evens out the load.
   };
 

@@ -27,6 +27,7 @@ std::string describe(const char* operation, const Path& path, int error) {
 
 [[noreturn]] void fail(const char* operation, const Path& path, int error = errno) {
   if (error == EDQUOT) throw OverQuota(describe(operation, path, error));
+  if (error == ENOENT) throw ReadFailure(operation, path, error);  // Its folder may have been removed.
   throw DiskError(describe(operation, path, error));
 }
 
@@ -215,7 +216,8 @@ class SystemDisk final : public Disk {
       make_folder(folder.parent_path());
       error = make();
     }
-    if (error != 0 && !is_folder(folder)) fail("create", folder, error);
+    if (error == 0 || is_folder(folder)) return;
+    fail("create", folder, error == EEXIST && !is_name_taken(folder) ? ENOENT : error);
   }
 
   std::vector<std::string> list(const Path& folder) override { return all_names_in(folder); }

@@ -6,10 +6,11 @@
 
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
+#include "checkpoint/files/kept_notes.hpp"
 #include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/files/segment.hpp"
-#include "spikemux/kept_checkpoints.hpp"
+#include "checkpoint/offline/held_checkpoint.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -31,17 +32,6 @@ StoredRun verify_part(Disk& disk, const Path& file, const CheckpointId& id, Rank
   return part.run();
 }
 
-/// Relative to `folder`: itself, and those of its kept checkpoints, which are laid out like it. A crash may
-/// have kept this disk's mark from a kept step, so kept_steps() would not do.
-std::vector<Path> folders_with_states_in(Disk& disk, const Path& folder) {
-  const Path kept = kept_folder({}, 0).parent_path();
-  std::vector<Path> folders = {Path()};
-  for (const std::string& name : list_unless_broken(disk, folder / kept)) {
-    if (disk.is_folder(folder / kept / name)) folders.push_back(kept / name);
-  }
-  return folders;
-}
-
 class Intake {
  public:
   Intake(Disk& disk, Path folder, Path other, std::optional<StoredRun> run)
@@ -56,6 +46,32 @@ class Intake {
         segment.verify();
         return is_ours(segment.run());
       });
+    }
+  }
+
+  /// `place` is relative to both folders, and laid out like a run's.
+  void take_all_states(const Path& place) {
+    for (const StateKind kind : all_state_kinds) {
+      for (const Path& states : states_and_copies_in(place, kind)) take_states(states);
+    }
+  }
+
+  /// Also those beyond the other's mark, from which a crash may have kept it. A step that is new here stays
+  /// as the other has noted it, unless it is now complete.
+  void take_kept_steps() {
+    const std::vector<Step> steps = steps_with_kept_folders(disk_, other_);
+    if (steps.empty()) return;
+    KeptNotes own(disk_, folder_);
+    const KeptNotes theirs(disk_, other_);
+    for (const Step step : steps) {
+      const Path kept = kept_folder(folder_, step);
+      if (!disk_.is_folder(kept) && theirs.of(step) != KeptCondition::sound) {
+        make_durable_folder(disk_, checkpoints_in(folder_));
+        own.set(step, theirs.of(step));
+      }
+      take_all_states(kept_folder({}, step));
+      if (own.of(step) == KeptCondition::incomplete && holds_checkpoint(disk_, kept, step))
+        own.set(step, KeptCondition::lacks_copies);
     }
   }
 
@@ -162,11 +178,8 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(noting, folder, other, own ? own : theirs);
   intake.take_segments();
-  for (const Path& each : folders_with_states_in(noting, other)) {
-    for (const StateKind kind : all_state_kinds) {
-      for (const Path& states : states_and_copies_in(each, kind)) intake.take_states(states);
-    }
-  }
+  intake.take_all_states({});
+  intake.take_kept_steps();
   if (kinship == Kinship::same_run) intake.take_progress();
   noting.require_no_failure(is_of_other);
   return std::move(intake).result();

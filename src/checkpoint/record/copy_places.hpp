@@ -20,7 +20,9 @@ bool can_do_without_first(const Context& context);
 class SiteChoice {
  public:
   explicit SiteChoice(const Context& context)
-      : ring_(context.ring), does_without_first_(can_do_without_first(context)), loads_(context.sites.count()) {}
+      : ring_(context.ring),
+        does_without_first_(can_do_without_first(context)),
+        loads_(context.sites.count()) {}
 
   /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals.
   std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const;

@@ -81,8 +81,7 @@ void FolderSurvey::survey_own(const std::vector<std::string>& names, const std::
   for (const Series series : both_series) {
     std::vector<SegmentId>& listed = seen.at(static_cast<std::size_t>(series)) =
         earlier_segments(names, series);
-    for (const SegmentId& id : spare(listed, series, spared, distrusted))
-      files.push_back({id, series});
+    for (const SegmentId& id : spare(listed, series, spared, distrusted)) files.push_back({id, series});
   }
   if (spared_[0].empty() && spared_[1].empty()) check_times_ = {.all_since = rules.now()};
 
@@ -125,7 +124,8 @@ std::vector<SegmentId> FolderSurvey::spare(std::vector<SegmentId> segments, Seri
   const Step through = std::min(steps.last, before_newest(segments, series));
   std::vector<SegmentId> spared;
   std::erase_if(segments, [&](const SegmentId& id) {
-    const bool is_spared = id.range.after >= steps.after && id.range.last <= through && !list.steps_of(id).empty() &&
+    const bool is_spared = id.range.after >= steps.after && id.range.last <= through &&
+                           !list.steps_of(id).empty() &&
                            (distrusted.empty() || !distrusted.contains(folder / id.name(series)));
     if (is_spared) spared.push_back(id);
     return is_spared;

@@ -1,4 +1,5 @@
-// Reads a folder's record back beside the simulation, round after round, to find what decays between recoveries.
+// Reads a folder's record back beside the simulation, round after round, to find what decays between
+// recoveries.
 #pragma once
 
 #include <atomic>

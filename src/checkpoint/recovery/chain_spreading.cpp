@@ -1,9 +1,7 @@
 #include "checkpoint/recovery/chain_spreading.hpp"
 
 #include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/site_pairs.hpp"
-#include "checkpoint/files/sealed_file.hpp"
 #include "checkpoint/recovery/apart_notes.hpp"
 #include "checkpoint/recovery/obstacles.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
@@ -17,17 +15,13 @@ constexpr int most_attempts = 2;
 constexpr int most_attempts_to_add = 8;
 
 std::vector<Link> close_links(const Context& context, const Chain& chain, std::span<const PartSurvey> links) {
-  const auto is_apart = [&](const PartPlace& place) {
-    return context.ring.are_apart(place.sites.all());
-  };
+  const auto is_apart = [&](const PartPlace& place) { return context.ring.are_apart(place.sites.all()); };
   std::vector<Link> close;
   for (std::size_t nth = 0; nth < links.size(); ++nth) {
     if (!std::ranges::all_of(links[nth].places, is_apart)) close.push_back(chain.links[nth]);
   }
   return close;
 }
-
-using Places = std::vector<SiteSet>;  // of a link, by part
 
 struct Plan {
   std::vector<Places> before;
@@ -104,26 +98,6 @@ Plan plan_additions(const Context& context, Stock stock) {
     }
   }
   return plan;
-}
-
-/// Collective. Removes each part's files from the sites that are among the `former` and not the `kept`.
-void vacate(const Context& context, const Link& link, const Places& former, const Places& kept) {
-  std::vector<Rank> needless;
-  for (Rank part = 0; part < kept.size(); ++part) {
-    if (former[part].contains(context.site()) && !kept[part].contains(context.site()))
-      needless.push_back(part);
-  }
-  if (context.leads() && !needless.empty()) {
-    throw_if_overtaken(context);
-    for (const Path& states : states_and_copies_in(context.folder, link.kind())) {
-      const Path folder = states / link.id.name();
-      for (const Rank part : needless) {
-        for (const bool copy : {false, true}) discard(context.disk, folder / PartName{part, copy}.name());
-      }
-      discard(context.disk, folder);  // if it is empty
-    }
-  }
-  context.communicator.barrier(Channel::main);  // the next link needs that room
 }
 
 /// Collective. If the files meet obstacles on any sites, the link stays where it is, and those are returned.

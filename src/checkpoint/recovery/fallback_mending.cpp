@@ -1,7 +1,6 @@
 #include "checkpoint/recovery/fallback_mending.hpp"
 
-#include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/recovery/part_transfer.hpp"
+#include "checkpoint/recovery/missing_copies.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -15,18 +14,6 @@ std::vector<Transfer> plan_transfers(const Context& context, const Link& state, 
         {part, from, is_at_home ? context.ring.layout_for(state).holders_for(home).front() : home});
   }
   return transfers;
-}
-
-/// Collective. The files must leave as much room as they take.
-bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers) {
-  std::vector<std::uint64_t> bytes(context.sites.count());
-  for (const auto [part, from, to] : transfers) {
-    if (from == context.rank()) bytes[context.sites.of(to)] += supplied_bytes(context.disk, parts, part);
-  }
-  bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::sum);
-  const bool is_short =
-      context.leads() && context.disk.free_bytes(context.folder) < 2 * bytes[context.site()];
-  return !holds_anywhere(context.communicator, Channel::main, is_short);
 }
 
 /// All that has files, and the checkpoint itself last.

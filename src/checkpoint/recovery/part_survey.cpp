@@ -176,8 +176,8 @@ PartSurvey sum_up(const Context& context, std::span<Holding> holdings, std::span
     if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
     survey.at_hand = survey.at_hand && holding.supplier == 0;
     survey.is_safe = survey.is_safe && safe;
-    survey.is_twice_and_apart = survey.is_twice_and_apart && holding.own_files > 1 &&
-                                context.ring.are_apart(holding.sites.all());
+    survey.is_twice_and_apart =
+        survey.is_twice_and_apart && holding.own_files > 1 && context.ring.are_apart(holding.sites.all());
     survey.has_all_copies = survey.has_all_copies && survey.is_twice_and_apart &&
                             (holding.links > 0 || context.ring.are_enough(holding.sites.all()));
     survey.has_foreign_suppliers = survey.has_foreign_suppliers || holding.must_send != 0;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/failure.hpp"
 #include "checkpoint/epoch/streaming.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/recovery/obstacles.hpp"
@@ -168,6 +169,25 @@ std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfe
     note_transfers(context, folder_of(offered.link), *offered.parts, offered.transfers);
   }
   return barred;
+}
+
+void vacate(const Context& context, const Link& link, const Places& former, const Places& kept) {
+  std::vector<Rank> needless;
+  for (Rank part = 0; part < kept.size(); ++part) {
+    if (former[part].contains(context.site()) && !kept[part].contains(context.site()))
+      needless.push_back(part);
+  }
+  if (context.leads() && !needless.empty()) {
+    throw_if_overtaken(context);
+    for (const Path& states : states_and_copies_in(context.folder, link.kind())) {
+      const Path folder = states / link.id.name();
+      for (const Rank part : needless) {
+        for (const bool copy : {false, true}) discard(context.disk, folder / PartName{part, copy}.name());
+      }
+      discard(context.disk, folder);  // if it is empty
+    }
+  }
+  context.communicator.barrier(Channel::main);  // the next link needs that room
 }
 
 }  // namespace spikemux::checkpoint

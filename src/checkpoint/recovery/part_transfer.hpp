@@ -1,4 +1,4 @@
-// Copies whole files of a link from one site to another.
+// Copies whole files of a link from one site to another, and removes them from one.
 #pragma once
 
 #include "checkpoint/recovery/part_survey.hpp"
@@ -34,5 +34,11 @@ struct LinkTransfers {
 
 /// Likewise for several links at once, so that all disks that have something to send do so side by side.
 std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links);
+
+/// Of a link, by part.
+using Places = std::vector<SiteSet>;
+
+/// Collective. Removes each part's files from the sites that are among the `former` and not the `kept`.
+void vacate(const Context& context, const Link& link, const Places& former, const Places& kept);
 
 }  // namespace spikemux::checkpoint

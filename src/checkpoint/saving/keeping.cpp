@@ -1,38 +1,68 @@
 #include "checkpoint/saving/keeping.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <cerrno>
 #include <map>
 
+#include "base/reading.hpp"
+#include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/epoch/failure.hpp"
+#include "checkpoint/files/kept_notes.hpp"
 #include "checkpoint/files/noting_disk.hpp"
+#include "checkpoint/files/part.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
-#include "spikemux/kept_checkpoints.hpp"
 
-namespace spikemux {
-
-Path kept_folder(const Path& run_folder, Step step) {
-  return checkpoint::checkpoints_in(run_folder) / "kept" / fmt::format("step{:010}", step);
-}
-
-namespace checkpoint {
+namespace spikemux::checkpoint {
 namespace {
 
 constexpr int listings_of_a_broken_folder = 3;
 
-/// A damaged file is left out, since a recovery may be about to mend it.
-void link_or_copy(Disk& disk, const Path& from, const Path& to, const std::string& tag) try {
-  if (disk.link(from, to) || disk.open(to) != nullptr) return;
+void copy_part(Disk& disk, const Path& from, const Path& to, const std::string& tag) {
   const SealedFile source(disk, from, FileKind::part);
   NewFile copy(disk, to, tag);
   copy_and_verify(source, copy);
   copy.replace();
-} catch (const Damage& damage) {
-  damage.throw_if_unread();
-  if (!has_vanished(disk, from) && damage.file != from) throw;
 }
 
-/// Nothing looks at a kept step again, so an error that passes must not cost it a copy.
+bool is_intact(Disk& disk, const Path& part) try {
+  PartReader(disk, part).verify();
+  return true;
+} catch (const Damage&) {
+  return false;
+}
+
+/// False for a file that is damaged or cannot be read. It is left out, since a recovery may be about to mend
+/// it.
+bool link_or_copy(Disk& disk, const Path& from, const Path& to, const std::string& tag) try {
+  if (!disk.link(from, to) && !is_intact(disk, to)) copy_part(disk, from, to, tag);
+  return true;
+} catch (const Damage& damage) {
+  if (damage.file != from) throw;
+  return false;
+}
+
+/// Has `fill` put files into that `place` of the step's folder, and makes their names durable. False if the
+/// user is removing that folder, as they may.
+template <class Fill>
+bool fill_unless_removed(Disk& disk, const Path& run_folder, Step step, const Path& place, const Fill& fill) {
+  const Path folder = kept_folder(run_folder, step) / place;
+  bool is_made = false;
+  try {
+    disk.make_folder(folder);
+    is_made = true;
+    fill(folder);
+    sync_kept_names(disk, run_folder, step, place);
+    return true;
+  } catch (const DiskError& error) {
+    const auto* const failure = dynamic_cast<const ReadFailure*>(&error);
+    // A file server has other errors for a folder that is gone.
+    if ((failure != nullptr && failure->error == ENOENT) || (is_made && !disk.is_folder(folder)))
+      return false;
+    throw;
+  }
+}
+
+/// An error that passes must not cost a kept step a copy.
 std::vector<std::string> list_despite_passing_errors(Disk& disk, NotingDisk& noting, const Path& folder) {
   for (int attempt = 1; attempt < listings_of_a_broken_folder; ++attempt) try {
       return disk.list(folder);
@@ -43,8 +73,8 @@ std::vector<std::string> list_despite_passing_errors(Disk& disk, NotingDisk& not
 
 /// By the folders that hold them, relative to the run's. A broken one is an error unless the other has parts,
 /// since the run may be living with it.
-std::map<Path, std::vector<PartName>> parts_of(Disk& disk, const Path& run_folder, const NeededState& state) {
-  NotingDisk noting(disk);
+std::map<Path, std::vector<PartName>> parts_of(Disk& disk, NotingDisk& noting, const Path& run_folder,
+                                               const NeededState& state) {
   std::map<Path, std::vector<PartName>> found;
   for (const Path& states : states_and_copies_in({}, state.kind)) {
     const Path place = states / state.id.name();
@@ -55,6 +85,17 @@ std::map<Path, std::vector<PartName>> parts_of(Disk& disk, const Path& run_folde
   return found;
 }
 
+/// On one disk, what the checkpoint builds on has a copy already.
+KeptCondition copy_own_part(const Context& context, const CheckpointId& id) {
+  const auto copy = [&](const Path& folder) {
+    copy_part(context.disk, context.folder_of(id) / PartName{context.rank()}.name(),
+              folder / PartName{context.rank(), true}.name(), writer_tag(context.epoch));
+  };
+  const Path place = copies_in({}, StateKind::checkpoint) / id.name();
+  return fill_unless_removed(context.disk, context.folder, id.step, place, copy) ? KeptCondition::sound
+                                                                                 : KeptCondition::incomplete;
+}
+
 }  // namespace
 
 bool is_kept_step(const RunOptions& options, Step step) {
@@ -63,31 +104,54 @@ bool is_kept_step(const RunOptions& options, Step step) {
   return step / period > (step - 1) / options.interval_steps * options.interval_steps / period;
 }
 
-void keep_state(Disk& disk, const Path& run_folder, Step step, const NeededState& state,
-                const std::string& tag) {
+void sync_kept_names(Disk& disk, const Path& run_folder, Step step, const Path& place) {
   const Path kept = kept_folder(run_folder, step);
-  for (const auto& [place, parts] : parts_of(disk, run_folder, state)) {
-    disk.make_folder(kept / place);
-    try {
-      for (const PartName& part : parts)
-        link_or_copy(disk, run_folder / place / part.name(), kept / place / part.name(), tag);
-      for (Path each = place; !each.empty(); each = each.parent_path()) disk.sync_folder(kept / each);
-      for (const Path& each : {kept, kept.parent_path(), checkpoints_in(run_folder)}) disk.sync_folder(each);
-    } catch (const DiskError&) {
-      if (disk.is_folder(kept / place)) throw;  // Otherwise the user is removing it, as they may.
-    }
-  }
+  for (Path each = place; !each.empty(); each = each.parent_path()) disk.sync_folder(kept / each);
+  for (const Path& each : {kept, kept.parent_path(), checkpoints_in(run_folder)}) disk.sync_folder(each);
 }
 
-void keep_for_good(const Context& context, const SavedCheckpoint& saved) {
+KeptCondition keep_state(Disk& disk, const Path& run_folder, Step step, const NeededState& state,
+                         const std::string& tag) {
+  NotingDisk noting(disk);
+  bool has_all = true;
+  for (const auto& found : parts_of(disk, noting, run_folder, state)) {
+    const auto link_all = [&](const Path& folder) {
+      for (const PartName& part : found.second)
+        has_all =
+            link_or_copy(disk, run_folder / found.first / part.name(), folder / part.name(), tag) && has_all;
+    };
+    if (!fill_unless_removed(disk, run_folder, step, found.first, link_all)) return KeptCondition::incomplete;
+  }
+  return has_all && noting.failures().empty() ? KeptCondition::sound : KeptCondition::lacks_copies;
+}
+
+KeptCondition keep_states(const Context& context, const SavedCheckpoint& saved) {
   std::vector<NeededState> states = states_needed_by(saved);
   if (saved.base) states.push_back({.id = *saved.base, .kind = StateKind::base});
   // The processes of a folder take turns, so each state is listed once.
   const std::span<const Rank> here = context.sites.ranks_on(context.site());
+  KeptCondition worst = KeptCondition::sound;
   for (std::size_t at = std::ranges::find(here, context.rank()) - here.begin(); at < states.size();
-       at += here.size())
-    keep_state(context.disk, context.folder, saved.id.step, states[at], writer_tag(context.epoch));
+       at += here.size()) {
+    worst = std::max(worst, keep_state(context.disk, context.folder, saved.id.step, states[at],
+                                       writer_tag(context.epoch)));
+  }
+  return worst;
 }
 
-}  // namespace checkpoint
-}  // namespace spikemux
+void keep_for_good(const Context& context, const SavedCheckpoint& saved) {
+  std::optional<KeptNotes> notes;
+  if (context.leads()) {
+    throw_if_overtaken(context);
+    notes.emplace(context.disk, context.folder).set(saved.id.step, KeptCondition::incomplete);
+  }
+  if (context.has_shared_site()) context.communicator.barrier(checkpoint_channel);
+  KeptCondition own = keep_states(context, saved);
+  if (context.sites.count() == 1 && own != KeptCondition::incomplete)
+    own = std::max(own, copy_own_part(context, saved.id));
+  const std::uint64_t worst = all_reduce(context.communicator, checkpoint_channel,
+                                         {static_cast<std::uint64_t>(own)}, Reduction::max)[0];
+  if (notes) notes->set(saved.id.step, static_cast<KeptCondition>(worst));
+}
+
+}  // namespace spikemux::checkpoint

@@ -298,7 +298,7 @@ void Saver::commit(Commit commit) {
   if (job.finishes) record_.complete();
 
   const Counts counts = sum_over_processes(context_, commit.counts);
-  // All have their files by now, and a crash after the mark could not make up for this.
+  // All have their files by now. A step that cannot be kept is not saved either.
   if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, {}, chain});
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);

@@ -69,6 +69,7 @@ class Saver {
   Counts finish();
   /// After finish().
   std::vector<NeededState> needed_states() const { return retention_.needed_states(); }
+  const std::optional<SavedCheckpoint>& newest() const { return retention_.newest(); }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 

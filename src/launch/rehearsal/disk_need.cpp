@@ -78,7 +78,7 @@ struct State {
   double whole() const { return weights + rest + input; }
   /// Two are kept while a third is written.
   double whole_checkpoints() const { return 3 * whole_files * whole(); }
-  /// One that something builds on is stored twice even on one disk.
+  /// One that is kept, or that something builds on, is stored twice even on one disk.
   double anchor() const { return std::max(whole_files, 2.0) * whole(); }
   /// All slices, the link that only the older checkpoint needs, the new one, and three brief checkpoints.
   double chain(double links, double widest_link) const {
@@ -94,7 +94,7 @@ double state_bytes(const sim::Model& model, const Settings& settings, const sim:
                              settings.weights == Replayable::copied || settings.checkpoints_per_cycle == 1 ||
                              settings.checkpoint_when == CheckpointPolicy::When::never ||
                              (is_automatic && plan.weight_bytes < least_sliced_bytes / margin);
-  const double kept_whole = kept * state.whole_files * state.whole();
+  const double kept_whole = kept * state.anchor();
   if (are_all_whole) return state.whole_checkpoints() + kept_whole;
 
   const double cycle = settings.weights_every_ms > 0
@@ -161,7 +161,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
   const double states = state_bytes(model, settings, plan, state, use, kept, gap_ms) +
                         (use.is_branch ? state.anchor() : 0) +
-                        (3 + kept) * state.whole_files * tail / use.disks;
+                        (3 * state.whole_files + kept * std::max(state.whole_files, 2.0)) * tail / use.disks;
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
   const double model_copy = 2 * (text_bytes(model, use.is_branch) + stored_edge_bytes(model));  // and a spare
   return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +

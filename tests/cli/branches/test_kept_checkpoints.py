@@ -130,6 +130,39 @@ def test_a_step_may_be_removed_while_it_is_being_kept(lab, monkeypatch):
     check_branch(lab, "run", 600)
 
 
+def test_status_names_a_kept_step_that_is_lost_until_it_is_removed(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 90, "--keep-every", 30)
+    folder = lab.path / "run/checkpoints/kept/step0000000300"
+    for file in folder.rglob("*.state"):
+        file.write_text("damaged")
+    assert "the kept step 300 is incomplete" in lab.call("resume", "run", "--duration", 100).stderr
+    assert (lab.status()["kept_steps"], lab.status()["incomplete_kept_steps"]) == ([600, 900], [300])
+    assert re.search("incomplete +300", lab.call("status", "run").stdout)
+    shutil.rmtree(folder)
+    assert "incomplete_kept_steps" not in lab.status()
+
+
+def test_a_branch_leaves_its_live_origin_free_to_keep_and_mend_steps(lab):
+    """Bug 2647: the branch's user may have another umask."""
+    run = lab.start_endless(1)
+    run.when_saved_again()
+    (lab.path / "run/checkpoints").chmod(0o2775)
+    umask = os.umask(0o022)
+    try:
+        branch = lab.start("branch", "run", "--out", "new", folder="new")
+    finally:
+        os.umask(umask)
+    branch.when_saved_again()
+    branch.stop()
+    kept = lab.path / "run/checkpoints/kept"
+    assert {each.stat().st_mode & 0o7777 for each in [kept, *kept.rglob("*")] if each.is_dir()} == {0o2775}
+    step = lab.report("new")["first_step"]
+    assert lab.status()["kept_steps_lacking_copies"] == [step]
+    run.stop()
+    lab.finish()
+    assert lab.status()["kept_steps"] == [step] and "kept_steps_lacking_copies" not in lab.status()
+
+
 @needs_gates
 def test_a_failed_listing_costs_no_kept_step(lab):
     words = ("run", MODEL, "--out", "run", "--duration", 90, "--keep-every", 30, "--checkpoint-every", 15)

@@ -174,7 +174,8 @@ void gather_folders(const Path& folder, std::span<const Path> others, bool accep
     for (const OtherFolder& each : checked) take_in_one(folder, each, *disk, unread);
     // The user removes the other folders next, and an unread file may be the only one of its kind.
     for (const std::string& errors : unread) {
-      if (!accepts_lost_steps) throw DiskError(errors + "; gather again, and if the error lasts, add --accept-lost-steps");
+      if (!accepts_lost_steps)
+        throw DiskError(errors + "; gather again, and if the error lasts, add --accept-lost-steps");
       say(errors + "; going on without that");
     }
   });
