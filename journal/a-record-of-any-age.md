@@ -1,5 +1,7 @@
 # A record of any age
 
+This describes 0.10.0. Leaving the copies unread [cost saved steps](bugs/2551-old-damage-outlasts-a-recovery.md), so recoveries now [read all but the first disk](every-copy-after-a-recovery.md).
+
 ## The problem
 
 An hour of the target's network records 360 GB in 43,000 files. In 0.8.2, measurements up to 1e9 spikes showed that:

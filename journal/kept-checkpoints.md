@@ -23,9 +23,10 @@ which would pick different steps, nor under a disk budget, which has no room pla
 
 The budget used to credit every removed file. A kept file frees nothing, so a process that may measure the folder now does that instead.
 
+Since then, [recoveries mend the kept steps](every-copy-after-a-recovery.md).
+
 ## What is left
 
-- A kept checkpoint has the copies that it had when it was saved. It outlasts one lost disk, but perhaps not a second, and no command restores them.
 - The budget and `plan` count a file once for each of its names. So they overrate checkpoints that are kept so often that they share slices.
 - Links that `branch` made stay until the user removes them, also if the command is then refused. Removing them by itself would need a count of the branches that are still loading.
 - A script's run keeps none, because its model is known only at its last saved step.

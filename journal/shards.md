@@ -22,6 +22,8 @@ The moved items of many links are fetched at once, as long as they take no more 
 
 ## Scattering the copies
 
+This was 0.10.0. It cost [saved steps](bugs/2550-three-neighbours-of-eight-take-both-copies.md), so slices are now [scattered only within a named rack](every-copy-after-a-recovery.md).
+
 Let S be a machine's weights. In an eviction from eight, 6/7 S go to the adopters, and 2 S make new second copies. With the copy on the opposite machine, that one sends all of it. And since any half in a row had to be outlasted, both of those shares needed two new files.
 
 Now the links of a chain take turns at up to four machines within two places of the opposite one, and within the other half. Each turn is a permutation, so every disk still gets one machine's copies in every save. All lone files of all links are sent side by side, straight to their last place, once the replay has fetched what it needs.
