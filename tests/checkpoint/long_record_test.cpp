@@ -78,7 +78,7 @@ class LongRecord : public StoredRuns {
 
   /// The oldest of the first disk that a recovery may leave unread.
   Path damage_a_stripe() const {
-    const Path file = files_in(folder(), ".spikes").at(1);
+    Path file = files_in(folder(), ".spikes").at(1);
     flip_bit(file, body_offset + 30);
     return file;
   }
@@ -260,6 +260,11 @@ TEST_F(LongRecord, IsSafeWhileTheFirstDiskIsRefilledAndWholeThereAtTheEnd) {
     put_back();
     for (Machine nth = 0; nth < machines / 2; ++nth) fs::remove_all(folder((first + nth) % machines));
     EXPECT_EQ(finish(machines, machines, step).result.first_step, step);
+  }
+  for (Machine first = 0; first < machines / 2; ++first) {  // Bug 2694.
+    put_back();
+    for (const Machine machine : {first, first + machines / 2}) fs::remove_all(folder(machine));
+    EXPECT_EQ(finish(machines, machines, step).result.first_step, step) << first;
   }
   put_back();
   stop_in_pace_at(machines, 800);

@@ -15,9 +15,10 @@ using namespace checkpoint;
 
 using Disks = std::vector<std::unique_ptr<Disk>>;
 
-/// Two files count as two copies if they are on two disks, or if there is only one disk.
-bool are_two(const Disks& disks, const std::multiset<const Disk*>& files) {
-  return files.size() >= 2 && (disks.size() == 1 || *files.begin() != *files.rbegin());
+/// On several disks, the files must lie on different ones. From four on, all but slices have a third.
+bool are_enough(const Disks& disks, const std::multiset<const Disk*>& files, bool is_sliced = false) {
+  if (disks.size() == 1) return files.size() >= 2;
+  return std::set(files.begin(), files.end()).size() >= (disks.size() >= 4 && !is_sliced ? 3U : 2U);
 }
 
 std::string lack_in_record(const Disks& disks, Step saved) {
@@ -36,7 +37,7 @@ std::string lack_in_record(const Disks& disks, Step saved) {
       }
     }
   }
-  const auto lone = std::ranges::find_if(files, [&](const auto& each) { return !are_two(disks, each); });
+  const auto lone = std::ranges::find_if(files, [&](const auto& each) { return !are_enough(disks, each); });
   return lone == files.end() ? ""
                              : fmt::format("the record of step {} lacks a copy", lone - files.begin() + 1);
 }
@@ -46,7 +47,7 @@ class States {
  public:
   States(const Disks& disks, Path folder) : disks_(disks), folder_(std::move(folder)) {}
 
-  /// Whether some checkpoint of that step and all that it builds on have each part twice.
+  /// Whether some checkpoint of that step and all that it builds on have all copies of each part.
   bool have_copies(Step step, bool has_fallback = false) const {
     for (const auto& disk : disks_) {
       for (const Path& states : states_and_copies_in(folder_, StateKind::checkpoint)) {
@@ -60,15 +61,16 @@ class States {
 
  private:
   bool have_copies(const CheckpointId& id, bool has_fallback) const {
-    const std::optional<PartReader> part = any_part({id}, has_fallback && disks_.size() == 1);
+    const std::optional<PartReader> part = any_part({id}, has_fallback && disks_.size() == 1, false);
     if (!part) return false;
     if (part->chain().empty()) return part->anchor().value_or(0) == 0 || have_copies(*part->anchor());
-    return std::ranges::all_of(part->chain().links,
-                               [&](const Link& link) { return link.id.step == 0 || any_part(link, false); });
+    return std::ranges::all_of(part->chain().links, [&](const Link& link) {
+      return link.id.step == 0 || any_part(link, false, true);
+    });
   }
 
-  /// Nothing unless all parts are there, and twice unless they `may_be_lone`.
-  std::optional<PartReader> any_part(const Link& link, bool may_be_lone) const {
+  /// Nothing unless all parts are there, and with all copies unless they `may_be_lone`.
+  std::optional<PartReader> any_part(const Link& link, bool may_be_lone, bool is_sliced) const {
     std::optional<std::pair<Disk*, Path>> any;
     for (Rank number = 0; number < link.id.parts; ++number) {
       std::multiset<const Disk*> files;
@@ -77,14 +79,16 @@ class States {
           for (const bool copy : {false, true}) try {
               const Path file = states / link.id.name() / PartName{number, copy}.name();
               if (has_vanished(*disk, file)) continue;
-              PartReader(*disk, file).verify();
+              const PartReader part(*disk, file);
+              part.verify();
+              is_sliced = is_sliced || !part.chain().empty();
               files.insert(disk.get());
               any = {disk.get(), file};
             } catch (const Damage&) {
             }
         }
       }
-      if (may_be_lone ? files.empty() : !are_two(disks_, files)) return std::nullopt;
+      if (may_be_lone ? files.empty() : !are_enough(disks_, files, is_sliced)) return std::nullopt;
     }
     return std::optional<PartReader>(std::in_place, *any.value().first, any.value().second);
   }

@@ -24,8 +24,10 @@ class SiteChoice {
         does_without_first_(can_do_without_first(context)),
         loads_(context.sites.count()) {}
 
-  /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals.
-  std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const;
+  /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals. Unless it
+  /// `is_on_first`, the sites must be able to do without that one.
+  std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed,
+                                    bool is_on_first = true) const;
   Machine least_loaded(std::span<const Machine> sites, std::uint64_t seed) const;
   void add_load(Machine site, std::uint64_t load) { loads_[site] += load; }
 

@@ -7,8 +7,8 @@
 namespace spikemux::checkpoint {
 
 /// Collective. Afterwards no damaged segment counts, and each step up to `through` is on the sites that
-/// copy_places.hpp asks for. Only the first site may lack steps, up to `proven`, which are apart without it.
-/// Those up to `proven` fit a checkpoint of the epoch `proven_for`.
+/// copy_places.hpp asks for. Only the first site may lack steps, up to `proven`, which have all copies
+/// without it. Those up to `proven` fit a checkpoint of the epoch `proven_for`.
 RestoredRecord restore_copies(const Context& context, const RecordSurvey& survey, Step through, Step proven,
                               Epoch proven_for);
 

@@ -202,7 +202,8 @@ class KeptMending {
       total.insert(total.end(), other.begin(), other.end());
       std::ranges::sort(
           total, {}, [](NotedStep each) { return std::pair(each.step, -static_cast<int>(each.condition)); });
-      total.erase(std::ranges::unique(total, {}, &NotedStep::step).begin(), total.end());
+      const auto is_same = [](NotedStep one, NotedStep other) { return one.step == other.step; };
+      total.erase(std::unique(total.begin(), total.end(), is_same), total.end());
     };
     std::map<Step, KeptCondition> steps;
     for (const auto [step, condition] : reduce_lists(context_.communicator, Channel::main, own, unite))
@@ -316,6 +317,11 @@ class KeptMending {
 };
 
 }  // namespace
+
+bool has_kept_folders(const Context& context) {
+  LenientDisk disk(context.disk);
+  return !steps_with_kept_folders(disk, context.folder).empty();
+}
 
 std::vector<Step> mend_kept_steps(const Context& context, const std::optional<SavedCheckpoint>& newest,
                                   bool is_due, const std::set<Path>& distrusted, RunObserver& observer) {

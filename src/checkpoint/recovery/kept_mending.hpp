@@ -8,6 +8,9 @@
 
 namespace spikemux::checkpoint {
 
+/// For a site's leader.
+bool has_kept_folders(const Context& context);
+
 /// Collective, while nothing is being saved. A crash may have interrupted the keeping of the `newest` saved
 /// checkpoint, so that is completed, and begun if it `is_due`. Returns the steps that a branch can begin at,
 /// ascending. Throws Damage.

@@ -16,6 +16,7 @@
 #include "checkpoint/recovery/clean_up.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/fallback_mending.hpp"
+#include "checkpoint/recovery/kept_mending.hpp"
 #include "checkpoint/recovery/leavers.hpp"
 #include "checkpoint/recovery/missing_copies.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
@@ -352,8 +353,11 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
       start.counts.sample_digest && start.repeats_from.value_or(Counts()).sample_digest;
   // This collective also shows that all have restored their files.
   const std::vector<std::uint64_t> highest = all_reduce(
-      context.communicator, Channel::main, {recoveries, has_sample_digests ? 0U : 1U}, Reduction::max);
+      context.communicator, Channel::main,
+      {recoveries, has_sample_digests ? 0U : 1U, context.leads() && has_kept_folders(context) ? 1U : 0U},
+      Reduction::max);
   start.recoveries = highest[0];
+  start.has_kept_folders = highest[2] != 0;
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},

@@ -23,6 +23,7 @@ struct StartingPoint {
   /// This process's share at `saved`, if the application has that state, and must repeat the finished steps.
   std::optional<Counts> repeats_from = {};
   std::vector<Link> close_links = {};  ///< Those whose files the disks had no room to move apart.
+  bool has_kept_folders = false;       ///< On any disk.
   std::vector<Step> kept = {};         ///< Ascending. Those beyond `saved` need not be kept again.
 };
 

@@ -41,7 +41,7 @@ def test_a_copy_that_is_ahead_is_taken_in_without_its_report(lab, monkeypatch):
     shutil.copytree(lab.path / "run", lab.path / "ahead")
     lab.call("resume", "ahead", "--duration", 50)
     spoil(lab, monkeypatch, "ahead/report.json")
-    lab.call("gather", "run", "ahead")
+    assert "report.json" in lab.call("gather", "run", "ahead", expect=3).stderr
     goes_on_from_the_saved_step(lab)
 
 
