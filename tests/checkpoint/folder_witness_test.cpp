@@ -80,6 +80,7 @@ TEST_F(FolderWitness, PassesOverABackupThatWasCopiedIntoIt) {
   ASSERT_TRUE(witness_->swap(first, number(2)));
   copy(backup.path(), record_, std::filesystem::copy_options::recursive);
   std::ofstream(record_ / "notes.txt") << "the user's";
+  EXPECT_FALSE(open()->swap(first, number(3)));
   EXPECT_EQ(witness_->read().value().content, number(2));
 }
 

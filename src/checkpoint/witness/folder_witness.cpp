@@ -108,11 +108,17 @@ class FolderWitness final : public Witness {
     return false;
   }
 
-  std::optional<Entry> find_entry() {
+  /// There are several if a backup was copied into the record.
+  std::string newest_listed_head() {
     std::string newest;
     for (const std::string& name : calls_->list(record_)) {
       if (count_of(name) > 0) newest = std::max(newest, name);
     }
+    return newest;
+  }
+
+  std::optional<Entry> find_entry() {
+    const std::string newest = newest_listed_head();
     if (newest.empty() || !is_head(newest)) return {};
     Bytes content = calls_->read(record_ / newest / newest);
     if (content.empty() && !is_head(newest)) return {};  // It is not lost, but has moved on.
@@ -130,7 +136,7 @@ class FolderWitness final : public Witness {
   }
 
   std::optional<std::string> replace(const std::string& from, ByteView content) {
-    if (count_of(from) == 0) return {};
+    if (count_of(from) == 0 || newest_listed_head() > from) return {};
     const std::string version = make_version(count_of(from) + 1);
     try {
       calls_->write(record_ / from / version, content);
