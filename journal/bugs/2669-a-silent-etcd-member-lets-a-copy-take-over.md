@@ -8,4 +8,4 @@
 
 **Fix.** `StandBy` keeps its client, and tries again after a second. All clients of a process begin with the member that has last answered any of them. A start watches the record for longer by the time that its own first read took.
 
-**Test.** `Etcd.BeginsWithTheMemberThatHasAnsweredAnotherClient`, and `nor_one_whose_first_member_of_etcd_is_silent` in `tests/cli/witness/test_witness.py`.
+**Test.** `Etcd.BeginsWithTheMemberThatHasAnsweredAnotherClient`, and `nor_one_whose_first_members_of_etcd_are_silent` in `tests/cli/witness/test_witness.py`.

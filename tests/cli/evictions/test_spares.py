@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster, as_printed, kill_all, with_shorter_list
 from commands import ends
-from evicting import EVICT
+from evicting import EVICT, WAITS, begin_with_spares
 from gates import Gates, needs_gates
 from lab import ENDLESS, until
 from witnesses import (
@@ -20,17 +20,6 @@ from witnesses import (
     records_in,
     resume_all,
 )
-
-WAITS = "waits for a place"
-
-
-def begin(cluster, spares):
-    options = ("--threads", 1, "--checkpoint-every", 30, "--spares", spares, *EVICT)
-    runs = [cluster.run(each, *ENDLESS, *options) for each in cluster.all]
-    runs[0].when_saved_again()
-    for run in runs[len(runs) - spares :]:
-        run.when_logged(WAITS)
-    return runs
 
 
 def when_taken_in(run, saved):
@@ -50,7 +39,7 @@ def finish(cluster):
 @pytest.mark.parametrize(("shared_folder", "lost"), [(False, 0), (False, 2), (True, 1)])
 def test_an_evicted_machine_that_is_resumed_is_taken_back(lab, shared_folder, lost):
     cluster = Cluster(lab, 3, shared_folder)
-    runs = begin(cluster, 0)
+    runs = begin_with_spares(cluster, 0)
     kill_all([runs[lost]])
     other = runs[lost - 1]
     other.when_logged("spikemux: going on without")
@@ -66,7 +55,7 @@ def test_an_evicted_machine_that_is_resumed_is_taken_back(lab, shared_folder, lo
 @pytest.mark.parametrize(("machines", "shared_folder"), [(3, False), (4, True)])
 def test_a_spare_takes_a_lost_machines_place_and_that_one_becomes_the_spare(lab, machines, shared_folder):
     cluster = Cluster(lab, machines, shared_folder)
-    runs = begin(cluster, 1)
+    runs = begin_with_spares(cluster, 1)
     for lost, spare in ((1, machines - 1), (0, 1)):
         saved = runs[lost].when_saved_again()["last_saved_step"]
         kill_all([runs[lost]])
@@ -94,14 +83,14 @@ def test_spares_that_were_not_needed_end_with_the_run(lab, shared_folder):
 
 def test_gathering_a_spares_folder_is_no_error(lab):
     folders = Cluster(lab, 3).run_until(60, "--spares", 1, *EVICT).folders
-    assert f"{folders[2]} has not taken part" in lab.call("gather", *folders).stderr
+    assert f"took in 0 files of {folders[2]}" in lab.call("gather", *folders).stderr
     lab.call("resume", folders[0], "--duration", 90, "--hosts", "localhost")
     lab.check()
 
 
 def test_no_disk_with_the_saved_state_is_left_out_of_a_start(lab):
     cluster = Cluster(lab, 4)
-    runs = begin(cluster, 2)
+    runs = begin_with_spares(cluster, 2)
     for lost, spare in ((1, 2), (0, 3)):
         kill_all([runs[lost]])
         when_taken_in(runs[spare], 0)
@@ -154,7 +143,7 @@ def test_a_spare_does_not_keep_the_users_word_for_later(lab):
 
 
 def test_a_machine_that_dies_while_the_witness_is_away_is_replaced_once_that_is_back(lab):
-    runs = begin(Cluster(lab, 3), 1)
+    runs = begin_with_spares(Cluster(lab, 3), 1)
     (record,) = records_in(lab.path)
     record.rename(lab.path / "unmounted")
     runs[0].when_logged("record is missing")
@@ -168,7 +157,7 @@ def test_a_machine_that_dies_while_the_witness_is_away_is_replaced_once_that_is_
 def test_a_returned_spare_does_not_leave_the_run_with_one_disk(lab):
     cluster = Cluster(lab, 3)
     cluster.folders = ["run", "other", "run"]
-    runs = begin(cluster, 1)
+    runs = begin_with_spares(cluster, 1)
     kill_all([runs[0]])
     when_taken_in(runs[2], 0)
     runs[0] = cluster.resume(0)
@@ -189,7 +178,7 @@ def test_nor_does_the_choice_of_spares_at_a_start(lab):
 
 def test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing(lab):
     cluster = Cluster(lab, 3)
-    runs = begin(cluster, 1)
+    runs = begin_with_spares(cluster, 1)
     saved = crash_after_saves(runs)
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)

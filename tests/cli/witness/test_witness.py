@@ -246,10 +246,10 @@ def test_nor_one_whose_waiting_process_has_been_restarted(lab):
     assert "still going on in" in refusal(resume_all(copies_of(cluster), *lab.soon(*cluster.folders)))
 
 
-def test_nor_one_whose_first_member_of_etcd_is_silent(lab):
+def test_nor_one_whose_first_members_of_etcd_are_silent(lab):
     member = lab.enter_context(socket.socket())  # It refuses calls until it listens, and then never answers.
     member.bind(("127.0.0.1", 0))
-    address = start_etcd(lab).replace("//", f"//127.0.0.1:{member.getsockname()[1]},")
+    address = start_etcd(lab).replace("//", "//" + 2 * f"127.0.0.1:{member.getsockname()[1]},")
     cluster = Cluster(lab, 2)
     runs = cluster.start_endless(2, "--witness", address)
     member.listen()

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "launch/conversion/conversion.hpp"
@@ -13,6 +14,7 @@
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/change_file.hpp"
+#include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/status/console.hpp"
@@ -57,14 +59,6 @@ Step step_reached_in(const Path& folder) try {
       {stored.saved, stored.ended ? stored.recorded : 0, read_ending(folder).value_or(Ending()).last_step});
 } catch (const Error&) {
   return 0;
-}
-
-/// For an origin whose run.json or model is damaged.
-bool names_kept_step(const Request& request) try {
-  return request.from_step &&
-         make_system_disk()->is_folder(kept_folder(request.origin.value(), *request.from_step));
-} catch (const Error&) {
-  return false;
 }
 
 Manifest intact_manifest(const Path& folder) {
@@ -124,7 +118,9 @@ bool is_origins_place(const Request& request, const Manifest& branch, bool holds
 /// A branch that has begun needs nothing of its origin, so one that cannot be read in its place counts as
 /// gone.
 std::optional<Manifest> manifest_of_origin(const Request& request, const Manifest& branch) try {
-  return readable_manifest(request.origin.value());
+  const std::optional<Manifest> there = readable_manifest(request.origin.value());
+  // A spare of release 0.10.0 has left such a folder.
+  return there && there->run == 0 && !has_stored_files(*request.origin) ? std::nullopt : there;
 } catch (const DiskError&) {
   if (!is_origins_place(request, branch, false)) throw;
   return {};
@@ -169,32 +165,40 @@ Step step_by_witness_of(const Path& folder, const Manifest& manifest, const Requ
   }
 }
 
-/// Whether the run in `folder` keeps that step. A disk that has replaced a lost one lacks what was kept
-/// before.
-bool may_keep(const Path& folder, const Manifest& manifest, Step step, Rank members) {
-  if (manifest.has_changes()) return false;  // A script's model is known only at its last saved step.
-  const auto disk = make_system_disk();
-  if (std::ranges::binary_search(kept_steps(*disk, folder), step)) return true;
-  return members > 1 && settings_from(manifest.options).keep_every_ms > 0 &&
-         step < last_saved_step(*disk, folder);
+bool has_kept(const Path& folder, const Manifest& manifest, Step step) {
+  // A script's model is known only at its last saved step.
+  return !manifest.has_changes() && std::ranges::binary_search(kept_steps(*make_system_disk(), folder), step);
 }
 
 /// A run that goes on removes its checkpoints sooner than a branch could load one, so that must be a kept
-/// one.
-void check_live_origin(const Request& request, Rank members) {
+/// one. Gives the reason why this folder has none for the request, if so.
+std::string obstacle_in_live_origin(const Request& request, Rank members) {
   const Path& folder = request.origin.value();
-  const auto refuse = [&](std::string_view advice) {
-    throw OriginOutOfStep(fmt::format("{} is in use{}", folder.string(), advice));
-  };
   const std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest || manifest->has_changes() || last_saved_step(*make_system_disk(), folder) == 0)
-    refuse("; stop its run, or let it finish, before you branch from it");
+    return folder.string() + " is in use; stop its run, or let it finish, before you branch from it";
   // Machines would pick different steps, and a budget has no room for a checkpoint that was not planned.
   const bool may_keep_now = members == 1 && !settings_from(manifest->options).disk_budget;
-  if (request.from_step ? !may_keep(folder, *manifest, *request.from_step, members) : !may_keep_now) {
-    refuse(
-        "; stop its run, or give one of the steps that its --keep-every has kept as --from-step, "
-        "which `status` lists");
+  if (request.from_step ? has_kept(folder, *manifest, *request.from_step) : may_keep_now) return {};
+  return folder.string() +
+         " is in use; stop its run, or give one of the steps that its --keep-every has kept as --from-step, "
+         "which `status` lists";
+}
+
+std::string describe_later_save(const Path& folder, Step here, Step witnessed) {
+  return fmt::format(
+      "step {1} may not be the origin's last: its witness says that it was saved up to step {2}, "
+      "on other disks than {0}; branch from those, or add --accept-lost-steps to begin at step {1}",
+      folder.string(), here, witnessed);
+}
+
+/// A command may only be waiting in an old folder. One that works there marks a step just after its witness.
+void refuse_if_left_behind(const Path& folder, Step witnessed) {
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  for (Step here; (here = last_saved_step(*make_system_disk(), folder)) < witnessed;) {
+    if (std::chrono::steady_clock::now() > end)
+      throw InputError(describe_later_save(folder, here, witnessed));
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
 }
 
@@ -211,7 +215,12 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
   std::string why;
   const auto state = unless_left_to_others(members, read_state, &why);
   const bool is_live = state && !has_ended(*state);
-  if (is_live) check_live_origin(request, members);
+  if (const std::string obstacle = is_live ? obstacle_in_live_origin(request, members) : "";
+      !obstacle.empty()) {
+    if (members == 1 || !request.from_step) throw OriginOutOfStep(obstacle);
+    reservation = {obstacle, max_step, /*is_void_if_kept=*/true};
+    return nullptr;
+  }
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
@@ -220,21 +229,25 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     point->ambiguous_gains_ = conversion::doubtful_gains(folder, judged, point->model());
     point->ambiguous_gains_.insert(judged.scripts_gains.begin(), judged.scripts_gains.end());
     point->doubt_ = doubt_about_duration(folder, manifest);
-    point->is_kept_step_ = point->find_kept_step(request.from_step, members, is_live);
+    point->is_kept_step_ = point->find_kept_step(request, members, is_live);
     if (!point->is_kept_step_) point->find_last_step(request, members, reservation);
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
-  if (point || names_kept_step(request)) return point;
-  if (const Step reached = step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
+  if (point) return point;
+  if (const Step reached = step_reached_in(folder); reached > 0)
+    reservation = {why, reached - 1, /*is_void_if_kept=*/true};
   return nullptr;
 }
 
-bool BranchPoint::find_kept_step(std::optional<Step> step, Rank members, bool is_live) {
-  if (step ? !may_keep(folder_, manifest_, *step, members) : !is_live) return false;
+bool BranchPoint::find_kept_step(const Request& request, Rank members, bool is_live) {
+  std::optional<Step> step = request.from_step;
+  if (step ? !has_kept(folder_, manifest_, *step) : !is_live) return false;
   const auto disk = make_system_disk();
   require_own_label(folder_);
   if (!step) {
+    if (!request.consent.lost_steps)
+      refuse_if_left_behind(folder_, step_by_witness_of(folder_, manifest_, request));
     step = keep_last_checkpoint(*disk, folder_);
     say(fmt::format(
         "{} is going on, so its last checkpoint is now kept in {}; you may remove that folder once "
@@ -257,11 +270,14 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   require_saved_end(folder_, manifest_, last_step);
   const Step witnessed = request.consent.lost_steps ? 0 : step_by_witness_of(folder_, manifest_, request);
   if (const std::optional<Step> step = request.from_step) {
-    if (const Step saved = last_saved_step(*disk, folder_); *step < saved)
-      throw InputError(
-          fmt::format("{} is saved up to step {}, which is after --from-step {}; `status` lists any steps "
-                      "that it has kept",
-                      folder_.string(), saved, *step));
+    if (const Step saved = last_saved_step(*disk, folder_); *step < saved) {
+      const std::string lack = fmt::format(
+          "{} is saved up to step {}, which is after --from-step {}; `status` lists any steps "
+          "that it has kept",
+          folder_.string(), saved, *step);
+      if (members == 1 || manifest_.has_changes()) throw InputError(lack);
+      reservation = {lack, saved - 1, /*is_void_if_kept=*/true};  // It may still have the newest options.
+    }
     if (members > 1 && manifest_.has_changes() &&
         Course::of(folder_, manifest_, step_reached_in(folder_))
             .is_outdated_by({.reached = *step, .logged = {0, *step}}))
@@ -286,10 +302,7 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
                 "the run in {0} crashed while it saved step {2} on several disks, so its last saved step "
                 "is {1} or {2}; give --from-step {1} or --from-step {2}, or first resume and stop it",
                 folder_.string(), origin_->step, later)
-          : fmt::format(
-                "step {1} may not be the origin's last: its witness says that it was saved up to step {2}, "
-                "on other disks than {0}; branch from those, or add --accept-lost-steps to begin at step {1}",
-                folder_.string(), origin_->step, later);
+          : describe_later_save(folder_, origin_->step, later);
   if (members == 1) throw InputError(question);
   reservation = {question, later - 1};
 }
@@ -398,10 +411,14 @@ void BranchPoint::refuse_ambiguous_gains(const Request& request, const sim::Mode
   }
 }
 
-bool BranchPoint::is_behind(const sim::Model& model) const {
-  return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
-    return each.rescaling && each.rescaling->step > origin_.value_or(Origin()).step;
-  });
+std::optional<Step> BranchPoint::step_if_behind(const sim::Model& model) const {
+  const Step step = origin_.value_or(Origin()).step;
+  const Step saved = last_saved_step(*make_system_disk(), folder_);
+  const auto is_later = [&](const sim::Projection& each) {
+    return each.rescaling && each.rescaling->step > step;
+  };
+  if (std::ranges::any_of(model.projections, is_later)) return step;
+  return saved < step ? std::optional(saved) : std::nullopt;
 }
 
 void BranchPoint::pass_on(Manifest& branch, const sim::Model& model, bool accepts_earlier_results) const {

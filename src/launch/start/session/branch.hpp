@@ -31,8 +31,8 @@ class BranchPoint {
   /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
   /// and returns what differs, for the user.
   std::string check(Request& request, const sim::Model& model) const;
-  /// Whether `model` asks for a later step than this folder has saved.
-  bool is_behind(const sim::Model& model) const;
+  /// The step that this folder knows, if `model` or the request asks for a later one.
+  std::optional<Step> step_if_behind(const sim::Model& model) const;
   /// Their digest, after check().
   Digest restarts(const Request& request) const;
   /// Empty for a run of no steps, whose branch is a plain run.
@@ -43,8 +43,9 @@ class BranchPoint {
   void pass_on(Manifest& branch, const sim::Model& model, bool accepts_earlier_results) const;
 
  private:
-  /// False if the branch begins at an ended run's last step. Without a `step`, it keeps a live run's newest.
-  bool find_kept_step(std::optional<Step> step, Rank members, bool is_live);
+  /// False if the branch begins at an ended run's last step. Without --from-step, it keeps a live run's
+  /// newest.
+  bool find_kept_step(const Request& request, Rank members, bool is_live);
   void find_last_step(const Request& request, Rank members, Reservation& reservation);
   /// The request's file must not undo what the origin got from --set or from its script, unless the user says
   /// so.

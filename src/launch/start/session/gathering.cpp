@@ -16,10 +16,11 @@ OriginState survey_origin(const Path& origin, Rank members, const std::string& n
   OriginState state{.folder = absolute(origin).string()};
   try {
     const std::optional<Manifest> manifest = readable_manifest(origin);
-    if (manifest) state.run = manifest->run;
+    if (manifest) std::tie(state.run, state.revision) = std::tie(manifest->run, manifest->revision);
     const StoredSteps steps = stored_steps(*make_system_disk(), origin);
     if (steps.epoch != 0) state.saved = steps.saved;
     state.is_only_disk = steps.disks == 1;
+    state.epoch = steps.epoch;
     if (manifest && settings_from(manifest->options).evict_after && steps.witness)
       state.witnessed = witnessed_step(*steps.witness, witness_opener(named_witness));
   } catch (const WitnessAway&) {  // The branch command has told of that.
@@ -60,12 +61,10 @@ void Gathering::refuse_if_all_are_new() const {
 // one, since a shared folder keeps only one choice, and cannot tell whose. But an origin that has gone on
 // since has done so on every disk.
 void Gathering::refuse_old_origin(const Manifest& branch) const {
+  if (branch.begins_at_kept_step) return;
   const Step first = branch.origin.value().step;
   std::vector<OriginState> origins;
   for (const FolderState& folder : folders_) {
-    // An outdated disk does not know that the step was kept, so any member's word counts.
-    const std::optional<Manifest>& held = folder.manifest;
-    if (held && held->begins_at_kept_step && held->origin.value().step == first) return;
     if (folder.origin.run == 0 || folder.origin.run == branch.origins_run) origins.push_back(folder.origin);
   }
   const bool may_be_from_a_backup = std::ranges::any_of(origins, [&](const OriginState& each) {
@@ -79,8 +78,9 @@ void Gathering::refuse_old_origin(const Manifest& branch) const {
   }
   if (saved <= first || has_word(&Consent::lost_steps)) return;
   throw InputError(fmt::format(
-      "this branch was set up to begin at step {}, but its origin is saved up to step {}; remove the "
-      "branch's folder on each machine, and give the branch command again",
+      "this branch was set up to begin at step {0}, but its origin is saved up to step {1}; remove the "
+      "branch's folder on each machine, and give the branch command again, with no earlier --from-step; or "
+      "add --accept-lost-steps to begin at step {0}",
       first, saved));
 }
 

@@ -64,8 +64,6 @@ class Session {
 
  private:
   void appoint_deputy();
-  /// Once `run` goes on without this machine.
-  void stay_outside(const Manifest& run);
   FolderLock::Patience patience() const;
   sim::Model load_requested_model(Request& request, const Options& defaults);
   void check_new_run();
@@ -87,6 +85,10 @@ class Session {
   MemberState first_state();
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
+  /// Once the others go on by these terms, without this machine.
+  void stay_outside(Startup& startup, const Terms& terms);
+  /// Gets the model, checks the command, stores the options and makes the job.
+  void get_ready(Startup& startup, const RunTerms& terms);
   Manifest decide(Manifest newest, const Gathering& gathering) const;
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, Step saved, const std::string& whose, bool settled) const;
@@ -122,6 +124,7 @@ class Session {
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   bool is_unreadable_ = false;        ///< That damage may be a passing error.
   Step saved_here_ = 0;               ///< Likewise.
+  bool waits_outside_ = false;
   Course course_;
   Epoch begun_ = 0;                      ///< See MachineCommand.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.

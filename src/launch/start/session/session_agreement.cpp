@@ -26,6 +26,13 @@ namespace {
 
 Epoch own_epoch(const Path& folder) { return newest_epoch(*make_system_disk(), folder); }
 
+/// One that cannot be read counts as missing.
+std::optional<IdleDisk> idle_disk_of(const Path& folder) try {
+  return survey_idle_disk(*make_system_disk(), folder);
+} catch (const DiskError&) {
+  return {};
+}
+
 }  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
@@ -103,7 +110,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
     }
     startup.wait_for_terms(
         [&](const Path& origin) { return survey_origin(origin, group_.members, named_witness_); },
-        std::bind_front(&Session::stay_outside, this));
+        [&](const Terms& terms) { stay_outside(startup, terms); });
     lock_probe_.reset();
     take_terms(startup);
   } catch (const InputError& error) {
@@ -115,15 +122,16 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
   return {};
 }
 
-// If only this folder is left, it looks like a run that has not begun. The key then leads to the witness.
-void Session::stay_outside(const Manifest& run) {
+/// A machine that waits is a member with an empty or old disk. So its folder and its command are settled now,
+/// and not when it is needed.
+void Session::stay_outside(Startup& startup, const Terms& terms) {
   note_recovery();
-  if (!damage_.empty() || stored_->run != 0) return;
-  lock_->exclusively([&] {
-    std::optional<Manifest> held = readable_manifest(job_.folder);
-    if (!held || held->run != 0) return;
-    held->witness_key = run.witness_key != 0 ? run.witness_key : run.run;
-    write_manifest(job_.folder, *held, *disk_);
+  get_ready(startup, RunTerms::of(terms));
+  // If the others are lost, it brings this run to the next start.
+  startup.offer([&](FolderState& state) {
+    state.manifest = stored_;
+    state.consent = {};
+    state.origin = {};
   });
 }
 
@@ -173,6 +181,7 @@ MemberState Session::first_state() {
   folder_state.newest_epoch = own_epoch(job_.folder);
   folder_state.launcher = std::max<std::uint64_t>(calendar_time().count(), folder_state.newest_epoch + 1);
   folder_state.record = record_identity(job_.folder);
+  if (own_settings().spares > 0) folder_state.disk = idle_disk_of(job_.folder);
   return {.history = History::blank(group_.members),
           .run = run,
           .folder_state = folder_state.encode(),
@@ -206,16 +215,22 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (!terms.refusal.empty()) terms.manifest.reset();
     terms.origin = group_.member;
     terms.named_witness = request_.named_witness();
-    Terms encoded = terms.encode();
+    MachineSet chosen;
     if (terms.manifest && group_.role == Role::launcher) {
       const Machine spares = settings_from(terms.manifest->options).spares;
       const std::optional<Origin>& origin = terms.manifest->origin;
       // A script that goes on takes back its last checkpoint, which a spare would keep.
       const bool asks_for_more =
           request_.options.contains("spares") && spares > stored_spares && !request_.is_served();
-      encoded.spares = choose_spares(folders_of(states), spares, asks_for_more,
-                                     origin ? std::optional(origin->step) : std::nullopt);
+      const std::vector<FolderState> folders = folders_of(states);
+      chosen =
+          choose_spares(folders, spares, asks_for_more, origin ? std::optional(origin->step) : std::nullopt);
+      for (const Machine spare : chosen) {
+        if (const auto& disk = folders[spare].disk) terms.idle_disks.push_back(*disk);
+      }
     }
+    Terms encoded = terms.encode();
+    encoded.spares = chosen;
     // A member would take a refusal of a lower revision for an earlier command's, and wait.
     for (const auto& [machine, state] : states) {
       if (!terms.manifest) encoded.revision = std::max(encoded.revision, state->revision);
@@ -237,11 +252,16 @@ void Session::take_terms(Startup& startup) {
                          : damage_ + ", and no other machine has an intact copy of the model" +
                                how_to_mend(job_.folder));
   }
-  if (group_.role == Role::launcher) {
-    job_.launchers = startup.launchers();
+  if (group_.role == Role::launcher) job_.launchers = startup.launchers();
+  get_ready(startup, terms);
+  startup.start_together();
+}
+
+void Session::get_ready(Startup& startup, const RunTerms& terms) {
+  if (group_.role == Role::launcher)
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
-  }
-  if (yields_to(*terms.manifest)) {
+  waits_outside_ = !startup.state().terms;
+  if (yields_to(terms.manifest.value())) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
   }
@@ -257,7 +277,7 @@ void Session::take_terms(Startup& startup) {
     };
   }
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved, terms.logged); });
-  startup.start_together();
+  job_.witness.idle_disks = terms.idle_disks;
 }
 
 Manifest Session::decide(Manifest newest, const Gathering& gathering) const {
@@ -329,7 +349,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   Manifest manifest = agreed;
   manifest.knows_origins_path = !agreed.origin;
   if (!agreed.origin) manifest.origins_place.clear();  // Nothing else would mark it as another machine's.
-  manifest.files = startup.fetch_model(agreed.model, *draft);
+  manifest.files = startup.fetch_model(agreed, *draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && !shared->is_earlier() && shared->salt == agreed.salt &&
@@ -346,7 +366,8 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   };
   startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
-  startup.hold(manifest);
+  damage_.clear();
+  startup.offer([&](FolderState& state) { state.manifest = manifest; });
 }
 
 /// Whether others that share the folder have gone on without this member, which may have slept since the
@@ -418,6 +439,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   }
   const auto store_options = [&] {
     if (has_gone_on(agreed)) return;
+    // Those that share the folder do not wait for this machine, and may have written their report by now.
+    if (waits_outside_ && !lock_->alone()) return remember_command(agreed.options);
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
     if (is_there(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
@@ -436,6 +459,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
            is_known_to_hold(spare_manifest_file(job_.folder), text) && !is_there(report_file(job_.folder));
   };
   lock_->exclusively(store_options, {FolderLock::Task::storing_options, is_stored});
+  stored_ = agreed;
   has_stored_options_ = true;
   found_probes_ = probes_in(job_.folder);
   if (reference_ || group_.member != 0) return;

@@ -37,8 +37,10 @@ void Session::check_new_run() try {
   try {
     if (branch_point_) changes = branch_point_->check(request, model);
   } catch (const InputError& error) {
-    if (group_.members == 1 || !branch_point_->is_behind(model)) throw;
-    cannot_begin_ = {error.what(), branch_point_->origin().value_or(Origin()).step};
+    const std::optional<Step> known =
+        group_.members > 1 ? branch_point_->step_if_behind(model) : std::nullopt;
+    if (!known) throw;
+    cannot_begin_ = {error.what(), *known};
     if (speaks()) say(cannot_begin_.reason + "; asking the other machines whether they have a later step");
     return;
   }

@@ -64,15 +64,15 @@ Path Startup::origin_of_others() const {
   return {};
 }
 
-std::optional<Manifest> Startup::run_of_others() const {
+std::optional<Terms> Startup::terms_of_others() const {
   for (const auto& [member, theirs] : agreement_.states()) {
-    if (theirs.terms && !theirs.terms->body.empty()) return RunTerms::of(*theirs.terms).manifest;
+    if (theirs.terms && !theirs.terms->body.empty()) return theirs.terms;
   }
   return {};
 }
 
 void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
-                             const std::function<void(const Manifest& run)>& on_left_out) {
+                             const std::function<void(const Terms& of_others)>& on_left_out) {
   FolderState own = FolderState::of(state());
   for (bool is_left_out = false; !state().terms;) {
     const bool asks = own.origin.lacks_command && own.origin.folder.empty();
@@ -82,9 +82,10 @@ void Startup::wait_for_terms(const std::function<OriginState(const Path& origin)
       agreement_.set_folder_state(own.encode());
     }
     if (state().waits_outside && !is_left_out) {
-      if (const std::optional<Manifest> run = run_of_others()) {
+      if (const std::optional<Terms> terms = terms_of_others(); terms && RunTerms::of(*terms).manifest) {
         is_left_out = true;
-        on_left_out(*run);  // Nobody waits for this member meanwhile.
+        on_left_out(*terms);
+        mention("the run goes on without this machine, which waits for a place in it");
       }
     }
     // It was allowed to start so much later.
@@ -118,22 +119,22 @@ Launchers Startup::launchers() const {
   return terms.launchers;
 }
 
-std::optional<std::vector<StoredFile>> Startup::files_held_by(Machine member, Digest model) const {
+std::optional<std::vector<StoredFile>> Startup::files_held_by(Machine member, const Manifest& agreed) const {
   const auto theirs = agreement_.states().find(member);
   if (theirs == agreement_.states().end()) return {};
   const std::optional<Manifest> held = FolderState::of(theirs->second).manifest;
   // A member that was turned away may hold the same model as a branch with other restarts or origin.
-  const Manifest agreed = RunTerms::of(state().terms.value()).manifest.value();
-  return held && held->model == model && other_identity(agreed, *held).empty() ? std::optional(held->files)
-                                                                               : std::nullopt;
+  return held && held->model == agreed.model && other_identity(agreed, *held).empty()
+             ? std::optional(held->files)
+             : std::nullopt;
 }
 
-std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft& draft) {
+std::vector<StoredFile> Startup::fetch_model(const Manifest& agreed, const ModelCopyDraft& draft) {
   std::set<Machine> damaged;
   for (;; look_for_holders()) {
     for (Machine source = 0; source < machines_.processes(); ++source) {
-      const auto files = damaged.contains(source) ? std::nullopt : files_held_by(source, model);
-      const auto fetched = [&](const StoredFile& file) { return fetch_file(source, model, file, draft); };
+      const auto files = damaged.contains(source) ? std::nullopt : files_held_by(source, agreed);
+      const auto fetched = [&](const StoredFile& file) { return fetch_file(source, agreed, file, draft); };
       if (!files || !std::ranges::all_of(*files, fetched)) continue;
       bool is_intact = false;
       while_busy([&] { is_intact = find_damage(draft.path(), *files).empty(); });
@@ -144,10 +145,10 @@ std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft&
 }
 
 /// They leave, and a corrected command could not go on under these terms.
-void Startup::refuse_if_all_holders_do(Digest model) const {
+void Startup::refuse_if_all_holders_do(const Manifest& agreed) const {
   std::string objection;
   for (const auto& [member, theirs] : agreement_.states()) {
-    if (!files_held_by(member, model)) continue;
+    if (!files_held_by(member, agreed)) continue;
     if (theirs.objection.empty() || !theirs.has_command_of(state())) return;
     objection = theirs.objection;
   }
@@ -164,7 +165,8 @@ void Startup::look_for_holders() {
 }
 
 /// False if the source stopped answering.
-bool Startup::fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft) {
+bool Startup::fetch_file(Machine source, const Manifest& agreed, const StoredFile& file,
+                         const ModelCopyDraft& draft) {
   const auto disk = make_system_disk();
   std::unique_ptr<File> copy;
   while_busy([&] {
@@ -172,7 +174,7 @@ bool Startup::fetch_file(Machine source, Digest model, const StoredFile& file, c
     copy = disk->create(draft.path() / file.name);
   });
   for (std::uint64_t offset = 0; offset < file.size;) {
-    const std::optional<Bytes> chunk = fetch_chunk(source, model, file.name, offset);
+    const std::optional<Bytes> chunk = fetch_chunk(source, agreed, file.name, offset);
     if (!chunk) return false;
     if (chunk->empty()) break;  // the source's copy is cut short, which the checksum will show
     while_busy([&] { copy->write(offset, *chunk); });
@@ -183,7 +185,7 @@ bool Startup::fetch_file(Machine source, Digest model, const StoredFile& file, c
 
 // Many members may share the source's link. So chunks shrink until they hold no other message up, a request
 // is repeated ever more rarely, and a source is left only for another.
-std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const std::string& name,
+std::optional<Bytes> Startup::fetch_chunk(Machine source, const Manifest& agreed, const std::string& name,
                                           std::uint64_t offset) {
   chunk_bytes_ = std::clamp(chunk_bytes_, shortest_chunk, ModelTransfer::longest_chunk);
   const TimePoint asked = scheduler_->now();
@@ -193,7 +195,7 @@ std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const st
       turn({source});
       std::optional<Bytes> chunk = model_transfer_.take_chunk();
       if (!chunk) {
-        refuse_if_all_holders_do(model);
+        refuse_if_all_holders_do(agreed);
         continue;
       }
       clock_.note_news();
@@ -203,16 +205,16 @@ std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const st
     if (patience < longest_patience) continue;
     look_for_holders();
     const auto is_other_holder = [&](const auto& entry) {
-      return entry.first != source && files_held_by(entry.first, model);
+      return entry.first != source && files_held_by(entry.first, agreed);
     };
     if (std::ranges::any_of(agreement_.states(), is_other_holder)) return {};
   }
 }
 
-void Startup::hold(const Manifest& manifest) {
+void Startup::offer(const std::function<void(FolderState&)>& change) {
   FolderState folder_state = FolderState::of(state());
-  folder_state.manifest = manifest;
-  model_transfer_.set_files(manifest.files);
+  change(folder_state);
+  model_transfer_.set_files(folder_state.manifest.value().files);
   agreement_.set_folder_state(folder_state.encode());
   agreement_.turn();
 }
@@ -222,6 +224,8 @@ void Startup::while_busy(const std::function<void()>& work) {
     const std::stop_callback wake(end, [this] { transport_.wake(); });
     try {
       turn_until([&] { return end.stop_requested(); });
+    } catch (const NotNeeded&) {
+      return;
     } catch (const std::exception& error) {
       group_.end_now(outcome_of(error));
     }
@@ -245,7 +249,7 @@ void Startup::start_together() {
 }
 
 void Startup::turn_until(const std::function<bool()>& is_done) {
-  while (!is_done()) turn(agreement_.silent_at_start());
+  while (!is_done()) turn(state().terms ? agreement_.silent_at_start() : state().missing);
 }
 
 void Startup::leave(const std::string& objection) {
@@ -287,8 +291,6 @@ void Startup::show_waiting(const MachineSet& awaited) {
   }
   if (!waits) next_complaint_.reset();
   const Duration waited = state().terms ? clock_.silence() : now - began_;
-  if (state().waits_outside && !std::exchange(has_told_of_place_, true))
-    mention("the run goes on without this machine, which waits for a place in it");
   if (waits && !state().waits_outside && speaks_for_machine(member_, machines_, awaited) &&
       next_complaint_.due(waited)) {
     mention(fmt::format("waiting for {} to start, {} so far", describe(awaited), time_text(waited)));

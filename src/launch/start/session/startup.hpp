@@ -37,16 +37,16 @@ class Startup {
   /// Calls `survey` if this member lacks the path of a branch's origin, and another tells it. Calls
   /// `on_left_out` once if the run goes on without this member.
   void wait_for_terms(const std::function<OriginState(const Path& origin)>& survey,
-                      const std::function<void(const Manifest& run)>& on_left_out);
+                      const std::function<void(const Terms& of_others)>& on_left_out);
   /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
   /// soon as the terms are there.
   Launchers launchers() const;
   /// Fetches the model from whichever member has it, and returns its files.
-  std::vector<StoredFile> fetch_model(Digest model, const ModelCopyDraft& draft);
-  /// Tells the others that this member now has the model.
-  void hold(const Manifest& manifest);
+  std::vector<StoredFile> fetch_model(const Manifest& agreed, const ModelCopyDraft& draft);
+  /// Tells the others of a change in this member's folder, such as that it now has the model.
+  void offer(const std::function<void(FolderState&)>& change);
   /// Runs `work`, while another thread answers the members, refreshes the status and heeds signals. What a
-  /// wait would throw then ends the process.
+  /// wait would throw then ends the process, but NotNeeded is left to the next wait.
   void while_busy(const std::function<void()>& work);
   /// Waits until all members have loaded the model, or one has started its ranks.
   void start_together();
@@ -56,13 +56,14 @@ class Startup {
  private:
   Agreement::Callbacks completed(Agreement::Callbacks callbacks, const Path& folder);
   Path origin_of_others() const;
-  std::optional<Manifest> run_of_others() const;
-  std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
-  bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
-  std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
+  std::optional<Terms> terms_of_others() const;
+  std::optional<std::vector<StoredFile>> files_held_by(Machine member, const Manifest& agreed) const;
+  bool fetch_file(Machine source, const Manifest& agreed, const StoredFile& file,
+                  const ModelCopyDraft& draft);
+  std::optional<Bytes> fetch_chunk(Machine source, const Manifest& agreed, const std::string& name,
                                    std::uint64_t offset);
   void look_for_holders();
-  void refuse_if_all_holders_do(Digest model) const;
+  void refuse_if_all_holders_do(const Manifest& agreed) const;
   void turn(const MachineSet& awaited);
   void turn_until(const std::function<bool()>& is_done);
   void limit_loading(Duration waited) const;
@@ -86,7 +87,6 @@ class Startup {
   StartClock clock_{began_};
   std::optional<std::pair<int, TimePoint>> signal_;
   std::size_t chunk_bytes_ = 0;
-  bool has_told_of_place_ = false;
   Machine last_asked_ = 0;
   Reminder next_complaint_{std::chrono::seconds(1)};
 };

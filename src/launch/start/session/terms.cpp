@@ -34,10 +34,12 @@ LastUses last_uses(const std::vector<FolderState>& folders, std::uint64_t run) {
 
 /// The revision that ran last comes first, since a command that never ran may have left a higher one.
 /// Two commands give the same one if the first never ran; the other has then left a later epoch.
+/// A branch that has not begun inherits from the newest folder of its origin.
 bool supersedes(const FolderState& one, const FolderState& other, const LastUses& uses) {
   const auto precedence = [&](const FolderState& state) {
     const std::uint64_t revision = state.manifest->revision;
-    return std::tuple(uses.at(revision), revision, state.doubt.empty(), state.newest_epoch);
+    return std::tuple(uses.at(revision), revision, state.origin.epoch, state.origin.revision,
+                      state.doubt.empty(), state.newest_epoch);
   };
   if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
   return precedence(one) > precedence(other);
@@ -67,14 +69,18 @@ Bytes FolderState::encode() const {
   writer.put(cannot_begin.through);
   writer.put(record);
   writer.put(marked_epoch);
-  for (const bool flag : {consent.lost_steps, consent.missing_disks, is_unfilled, is_only_disk,
-                          origin.lacks_command, origin.is_resumed, origin.is_only_disk})
+  for (const bool flag :
+       {consent.lost_steps, consent.missing_disks, is_unfilled, is_only_disk, origin.lacks_command,
+        origin.is_resumed, origin.is_only_disk, cannot_begin.is_void_if_kept})
     writer.varint(flag ? 1 : 0);
   course.put(writer);
   writer.varint(origin.run);
   writer.varint(origin.saved ? *origin.saved + std::uint64_t{1} : 0);
   writer.put(origin.witnessed);
   writer.array(origin.folder);
+  writer.put(origin.epoch);
+  writer.put(origin.revision);
+  if (disk) writer.put(*disk);
   return bytes;
 }
 
@@ -84,15 +90,18 @@ FolderState FolderState::decode(ByteView bytes) {
   FolderState folder{
       get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(),  reader.get<Step>(),
       reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>(), reader.get<Epoch>()};
-  for (bool* flag :
-       {&folder.consent.lost_steps, &folder.consent.missing_disks, &folder.is_unfilled, &folder.is_only_disk,
-        &folder.origin.lacks_command, &folder.origin.is_resumed, &folder.origin.is_only_disk})
+  for (bool* flag : {&folder.consent.lost_steps, &folder.consent.missing_disks, &folder.is_unfilled,
+                     &folder.is_only_disk, &folder.origin.lacks_command, &folder.origin.is_resumed,
+                     &folder.origin.is_only_disk, &folder.cannot_begin.is_void_if_kept})
     *flag = reader.varint() != 0;
   folder.course = Course::get(reader);
   folder.origin.run = reader.varint();
   if (const std::uint64_t saved = reader.varint()) folder.origin.saved = static_cast<Step>(saved - 1);
   folder.origin.witnessed = reader.get<Step>();
   folder.origin.folder = reader.text();
+  folder.origin.epoch = reader.get<Epoch>();
+  folder.origin.revision = reader.get<std::uint64_t>();
+  if (!reader.empty()) folder.disk = reader.get<IdleDisk>();
   return folder;
 }
 
@@ -171,8 +180,15 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
   }
   Manifest manifest = newest != nullptr ? newest->manifest.value() : Manifest();
   const Step first_step = manifest.origin.value_or(Origin()).step;
+  // A disk that is new or old does not know that the step was kept, so any member's word counts.
+  manifest.begins_at_kept_step |=
+      manifest.run == 0 && std::ranges::any_of(folders, [&](const FolderState& each) {
+        return each.manifest && each.manifest->begins_at_kept_step &&
+               each.manifest->origin.value().step == first_step;
+      });
   for (const FolderState& folder : folders) {
-    if (manifest.run == 0 && terms.refusal.empty() && first_step <= folder.cannot_begin.through)
+    const bool binds = !(folder.cannot_begin.is_void_if_kept && manifest.begins_at_kept_step);
+    if (manifest.run == 0 && terms.refusal.empty() && binds && first_step <= folder.cannot_begin.through)
       terms.refusal = folder.cannot_begin.reason;
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
@@ -201,6 +217,7 @@ Terms RunTerms::encode() const {
   writer.put(logged);
   writer.array(refusal);
   writer.array(named_witness);
+  writer.array(idle_disks);
   return terms;
 }
 
@@ -208,7 +225,7 @@ RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
   return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
           reader.get<Epoch>(),  reader.get<Step>(),    reader.get<Step>(),
-          reader.text(),        reader.text()};
+          reader.text(),        reader.text(),         reader.array<IdleDisk>()};
 }
 
 }  // namespace spikemux::launch

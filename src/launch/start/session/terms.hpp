@@ -5,6 +5,7 @@
 #include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/consent.hpp"
 #include "spikemux/communicator.hpp"
+#include "spikemux/witness.hpp"
 
 namespace spikemux::launch {
 
@@ -12,6 +13,7 @@ namespace spikemux::launch {
 struct Reservation {
   std::string reason = {};
   Step through = max_step;
+  bool is_void_if_kept = false;  ///< It rests on this folder's lack of a step, which another may have kept.
 };
 
 /// What a member's folder of the origin knows, for a branch that has not begun.
@@ -23,6 +25,8 @@ struct OriginState {
   bool lacks_command = false;      ///< It never had `branch`, so it looks where another has.
   bool is_resumed = false;         ///< It offers a stored step, and not its own choice.
   bool is_only_disk = false;       ///< By its mark.
+  Epoch epoch = 0;                 ///< Likewise.
+  std::uint64_t revision = 0;      ///< Of its options.
 };
 
 struct FolderState {
@@ -39,6 +43,7 @@ struct FolderState {
   bool is_unfilled = false;   ///< It has no mark, but has joined a run that had one.
   Course course = {};         ///< Of a script's run.
   OriginState origin = {};
+  std::optional<IdleDisk> disk = {};  ///< In case the member becomes a spare.
 
   Bytes encode() const;
   static FolderState decode(ByteView bytes);
@@ -60,15 +65,16 @@ MachineSet choose_spares(const std::vector<FolderState>& folders, Machine count,
 bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {
-  std::optional<Manifest> manifest;  ///< Without files. Empty if no member has one.
-  Machine origin = 0;                ///< The member that the manifest came from.
-  Launchers launchers = {};          ///< By machine.
-  Epoch newest_epoch = 0;            ///< On any disk.
-  Step saved = 0;                    ///< Likewise.
-  Step logged = 0;                   ///< Where the longest log of a script ends.
-  std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
-  std::string named_witness = {};    ///< By the leader's command.
-  std::string doubt = {};            ///< See doubt_of(). Not sent.
+  std::optional<Manifest> manifest;       ///< Without files. Empty if no member has one.
+  Machine origin = 0;                     ///< The member that the manifest came from.
+  Launchers launchers = {};               ///< By machine.
+  Epoch newest_epoch = 0;                 ///< On any disk.
+  Step saved = 0;                         ///< Likewise.
+  Step logged = 0;                        ///< Where the longest log of a script ends.
+  std::string refusal = {};               ///< Why there is no manifest, unless no member has one.
+  std::string named_witness = {};         ///< By the leader's command.
+  std::vector<IdleDisk> idle_disks = {};  ///< Of the spares.
+  std::string doubt = {};                 ///< See doubt_of(). Not sent.
 
   /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
   /// machines, the first counts.
