@@ -86,6 +86,17 @@ class Simulation {
   /// The run then goes on from an earlier save, and gives them up. Asked after connect(), and alike on all
   /// processes.
   virtual std::optional<Interval> taken_back() const { return {}; }
+  /// With those steps: the end of an interval before them. If one of them is saved, and no other checkpoint
+  /// is that late, run() first saves this step and returns as after a stop. The later one stays saved until
+  /// the next call.
+  virtual Step step_before_taken_back() const { return 0; }
+  /// Collective: whether the application's present changes lead to a stored checkpoint. Any other is passed
+  /// over. `totals` reads this process's share, and `is_saved` marks the one that was last reported.
+  virtual bool leads_to(Step /*step*/, const std::function<Totals()>& /*totals*/, bool /*is_saved*/) {
+    return true;
+  }
+  /// Collective, once a recovery has ended, unless steps that were taken back are still saved.
+  virtual void on_recovered() {}
   /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
   /// checkpoint.
   virtual std::uint64_t state_bytes() const { return 0; }

@@ -175,12 +175,17 @@ void IntervalLoop::begin_new_chain() {
 }
 
 bool IntervalLoop::is_last(const Ballot& tally) const {
-  return (tally.any & vote_stop) != 0 || step_ == last_step();
+  return (tally.any & vote_stop) != 0 || step_ == last_step() || (start_.stays_saved != 0 && is_due(step_));
+}
+
+bool IntervalLoop::is_due(Step step) const {
+  return start_.due != 0 && start_.due <= step && step - start_.due < options_.interval_steps;
 }
 
 bool IntervalLoop::saves_at(Step step, const Ballot& tally) const {
   const When when = options_.checkpoints.when;
-  return is_kept_step(options_, step) || (when == When::periodic && step % period_steps_ == 0) ||
+  return is_due(step) || is_kept_step(options_, step) ||
+         (when == When::periodic && step % period_steps_ == 0) ||
          (when == When::automatic && (tally.any & vote_not_yet) == 0);
 }
 
@@ -198,12 +203,12 @@ bool IntervalLoop::advance() {
   const TimePoint began = scheduler_.now();
   if (saves) {
     checkpoint();
+    if (is_due(step_)) await_checkpoint();
     checkpoint_work_ = work_until(began);
   } else if (is_laying()) {
     lay_link();
   } else if ((tally.any & vote_overdue) != 0) {
-    saver_->await_commit(checkpoint_step_);
-    report_saved();
+    await_checkpoint();
   } else {
     saver_->submit(cut_record());
   }
@@ -300,7 +305,7 @@ bool IntervalLoop::is_spill_due() const {
 }
 
 std::uint64_t IntervalLoop::intervals_before_a_save() const {
-  std::uint64_t due = last_step();
+  std::uint64_t due = start_.due > step_ ? std::min(start_.due, last_step()) : last_step();
   if (options_.checkpoints.when == When::periodic)
     due = std::min(due, (step_ / period_steps_ + 1) * period_steps_);
   if (const std::uint64_t period = options_.checkpoints.keep_period; period > 0)
@@ -328,6 +333,11 @@ void IntervalLoop::checkpoint() {
       options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept && !job.fresh;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_->submit(std::move(job));
+}
+
+void IntervalLoop::await_checkpoint() {
+  saver_->await_commit(checkpoint_step_);
+  report_saved();
 }
 
 TimePoint IntervalLoop::close(bool has_advanced) {
@@ -389,8 +399,7 @@ SaveJob IntervalLoop::cut_record() {
 
 /// One checkpoint at a time is under way, which bounds the disk space.
 void IntervalLoop::add_state(SaveJob& job) {
-  saver_->await_commit(checkpoint_step_);
-  report_saved();
+  await_checkpoint();
   if (next_log_) settle_sending(job.ends_run);
   if (forms_) {
     forms_->on_estimate(simulation_.replayer()->replay_time());

@@ -51,6 +51,8 @@ class IntervalLoop {
   /// Collective, after the whole checkpoint that such a change has forced.
   void begin_new_chain();
   bool is_last(const Ballot& tally) const;
+  /// See StartingPoint::due.
+  bool is_due(Step step) const;
   bool saves_at(Step step, const Ballot& tally) const;
   bool keeps(Step step) const;
   Counts repeat(Counts own, const Counts& finished);
@@ -63,6 +65,7 @@ class IntervalLoop {
   std::uint64_t intervals_before_a_save() const;
   void lay_link();
   void checkpoint();
+  void await_checkpoint();
   /// Notes where the run ends, and returns when.
   TimePoint close(bool has_advanced);
   Counts end();

@@ -8,6 +8,7 @@
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/summary.hpp"
+#include "checkpoint/files/part.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/record_fit.hpp"
 #include "checkpoint/witness/run_witness.hpp"
@@ -50,9 +51,15 @@ bool is_last_save(const Context& context, const Mark& mark) {
   return holds_anywhere(context.communicator, Channel::main, was_alone);
 }
 
+Totals own_totals(const Context& context, const PartSurvey& parts) {
+  Counts counts;
+  for (const Path& file : parts.supplied) counts.add(PartReader(context.disk, file).counts());
+  return counts.totals;
+}
+
 /// A recovery removes unsaved checkpoints, and the `unfinished` one may only be asleep. So these are left
 /// out if it `condemns` them, and otherwise stored anew.
-CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
+CheckpointChoice choose_checkpoint(const Context& context, Simulation& simulation, const SearchPath& folders,
                                    const RecoveryOptions& options, const Mark& mark, Epoch unfinished,
                                    bool condemns, const RecordSurvey& record, RunObserver& observer) {
   const Step saved = mark.saved;
@@ -91,6 +98,11 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     if (is_superseded || (may_vanish(id) && builds_on_unsaved(choice.parts)))
       choice.replay.has_safe_anchor = false;
   };
+  const auto is_of_this_history = [&](const CheckpointId& id, const PartSurvey& parts) {
+    const bool is_saved = id.step == saved && id == *std::ranges::find(all, saved, &CheckpointId::step);
+    return simulation.leads_to(
+        id.step, [&] { return own_totals(context, parts); }, is_saved);
+  };
   // An interrupted rewriting may lack copies that the checkpoint which it came from has. That one must stay
   // anyway, so it takes less room to start from it than to store the rewriting anew.
   const auto is_final = [&] {
@@ -109,6 +121,8 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
     std::string loss;
     if (!parts.missing.empty()) {
       loss = describe_missing(id, parts.missing);
+    } else if (!is_of_this_history(id, parts)) {
+      loss = "it was saved with changes that have since been taken back";
     } else if (parts.needs_record_through > record_end) {
       loss = fmt::format("no disk holds the intact record after step {}", record_end);
     } else if (!fits_checkpoint(context, record, id, parts)) {
@@ -136,8 +150,8 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   return choice;
 }
 
-Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, const Mark& mark,
-                RunObserver& observer) {
+Findings search(const Context& context, Simulation& simulation, bool with_origin,
+                const RecoveryOptions& options, const Mark& mark, RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
   RecordSurvey record(context, folders, mark.epoch, options.distrusted, observer);
   const Step end = std::min(options.last_step, record.whole_through());
@@ -150,16 +164,14 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
   const Epoch unfinished = with_origin ? 0 : last_unfinished_recovery(context, mark);
   const bool condemns = unfinished != 0 && is_last_save(context, mark);
   CheckpointChoice choice =
-      choose_checkpoint(context, folders, options, mark, unfinished, condemns, record, observer);
+      choose_checkpoint(context, simulation, folders, options, mark, unfinished, condemns, record, observer);
   // If the saved one is lost, they are all that is left.
   if (!choice.condemned.empty() && choice.step() < mark.saved)
-    choice = choose_checkpoint(context, folders, options, mark, unfinished, false, record, observer);
+    choice =
+        choose_checkpoint(context, simulation, folders, options, mark, unfinished, false, record, observer);
   // A checkpoint of that step is the newer one.
   if ((choice.id || options.needs_final_state) && choice.step() == end) summary.reset();
-  if (!options.stands(end)) {
-    summary.reset();
-    choice.doubts_later_record = true;
-  }
+  if (!options.stands(end)) summary.reset();
   if (summary && !fits_summary(context, record, end, summary->counts)) {
     summary.reset();
     choice.doubts_later_record = true;
@@ -169,15 +181,15 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
 
 }  // namespace
 
-Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark, Step held,
-                        RunObserver& observer) {
+Findings search_folders(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                        const Mark& mark, Step held, RunObserver& observer) {
   const Step saved = mark.saved;
-  Findings own = search(context, false, options, mark, observer);
+  Findings own = search(context, simulation, false, options, mark, observer);
   if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) {
     refuse_loss_by_failed_reads(context, own, mark, held, options);
     return own;
   }
-  Findings all = search(context, true, options, mark, observer);
+  Findings all = search(context, simulation, true, options, mark, observer);
   refuse_loss_by_failed_reads(context, all, mark, held, options);
   if (spares_simulating(all.summary, options) || all.choice.step() >= context.origin->step) return all;
   throw InputError(

@@ -41,8 +41,8 @@ struct Findings {
 /// Collective. `mark` is the newest that is known to have been reported. `held` is the most that any mark
 /// says is stored of the record. A branch turns to its origin only for what its own folders lack. Throws
 /// Fault if a read has failed, and saved steps seem lost.
-Findings search_folders(const Context& context, const RecoveryOptions& options, const Mark& mark, Step held,
-                        RunObserver& observer);
+Findings search_folders(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                        const Mark& mark, Step held, RunObserver& observer);
 
 /// Only the steps themselves tell whether the application ends early again.
 inline bool spares_simulating(const std::optional<Summary>& summary, const RecoveryOptions& options) {

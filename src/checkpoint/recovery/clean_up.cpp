@@ -69,7 +69,8 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 }
 
 std::optional<SavedCheckpoint> CleanUp::remove_outdated(StartingPoint& start) const {
-  if (options_.taken_back) {  // A later recovery would prefer them, and no longer know that.
+  // The last step before them is saved by now, and the next save needs their room.
+  if (options_.taken_back && !options_.keeps_taken_back) {
     std::vector<CheckpointId> ids = list_checkpoints(context_, folders_);
     std::erase_if(ids, [&](const CheckpointId& id) { return options_.stands(id.step); });
     remove_for_good(ids, StateKind::checkpoint);

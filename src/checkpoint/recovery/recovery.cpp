@@ -246,12 +246,13 @@ struct FoundStart {
   std::vector<PartSurvey> links;  ///< Of the start's chain, once it is mended.
 };
 
-FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOptions& options,
                       const Mark& mark, Step held, Machine former_sites, RunObserver& observer) {
   const Step saved = mark.saved;
-  const Findings found = search_folders(context, options, mark, held, observer);
+  const Findings found = search_folders(context, simulation, options, mark, held, observer);
   const auto& [record, summary, choice] = found;
   const bool is_wanted = options.stands(saved);
+  options.keeps_taken_back = !is_wanted && choice.step() < simulation.step_before_taken_back();
   // A start lacks only its spares, and a refusal tells the user what to do.
   if (is_wanted && choice.step() < saved && !summary && !options.may_recompute &&
       !context.witness->refuses_start_at(choice.step())) {
@@ -259,7 +260,9 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
-  if (is_wanted && !summary) refuse_loss_by_leavers(context, choice, mark, options);
+  // A step that is taken back needs no checkpoint, but the one before it does.
+  const bool lacks_all = !is_wanted && !choice.id && !choice.incomplete.empty();
+  if ((is_wanted || lacks_all) && !summary) refuse_loss_by_leavers(context, choice, mark, options);
   const std::optional<Mark> beyond = mark_beyond(context, mark);
   const Mark& furthest = beyond && beyond->saved <= options.last_step ? *beyond : mark;
   if (furthest.saved > saved && options.stands(furthest.saved)) {
@@ -269,7 +272,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.refuse_foreign_fallback(choice);
   context.witness->claim(context, simulation, choice.step(), choice.loss);
-  if (choice.step() < furthest.saved && options.stands(furthest.saved) &&
+  if (choice.step() < furthest.saved && (options.stands(furthest.saved) || lacks_all) &&
       is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, furthest.saved, summary.has_value()));
   }
@@ -283,7 +286,11 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   }
 
   StartingPoint start{.step = summary ? summary->step : choice.step(), .saved = choice.step()};
-  start.held = std::max(start.step, choice.doubts_later_record ? 0 : std::min(held, record.whole_through()));
+  const bool drops_later_record =
+      choice.doubts_later_record || !(options.keeps_taken_back || options.stands(record.whole_through()));
+  start.held = std::max(start.step, drops_later_record ? 0 : std::min(held, record.whole_through()));
+  if (!is_wanted) start.due = options.keeps_taken_back ? simulation.step_before_taken_back() : saved;
+  if (options.keeps_taken_back) start.stays_saved = saved;
   ReplayStart first;
   if (choice.step() > context.origin_step()) {
     first =
@@ -362,7 +369,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
       *start.record, start.checkpoint.value_or(SavedCheckpoint()).holders,
-      context.rank() == 0 && start.saved > 0 ? simulation.history(start.saved) : 0);
+      context.rank() == 0 && start.saved > 0 ? simulation.history(start.saved) : 0, start.stays_saved);
   remove_probe(context);
   remove_earlier_probes(context);
   start.record->remove_needless(start.held);
@@ -378,6 +385,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   if (start.checkpoint)
     start.close_links = spread_chain(context, start.checkpoint->chain, std::move(links), observer);
   if (older && start.step == options.last_step) mend_fallback(context, *older, options.distrusted);
+  if (!options.keeps_taken_back) simulation.on_recovered();
   return std::move(start);
 }
 

@@ -20,6 +20,7 @@ struct RecoveryOptions {
   Mark reported = {};              ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted = {};  ///< Files that failed when they were last read, and are not yet mended.
   std::optional<Interval> taken_back = {};  ///< See Simulation.
+  bool keeps_taken_back = false;            ///< For this epoch: see Simulation::step_before_taken_back().
 
   bool stands(Step step) const { return !taken_back || step < taken_back->first; }
 };

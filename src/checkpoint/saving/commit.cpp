@@ -156,7 +156,12 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
 }
 
 void declare_saved(const Context& context, Mark mark, Keeper& record, std::vector<Holders> holders,
-                   std::optional<Digest> history) {
+                   std::optional<Digest> history, Step stays_saved) {
+  if (stays_saved != 0) {
+    mark.saved = stays_saved;
+    holders.clear();
+    history.reset();
+  }
   // First, since one disk's mark is enough to report the step.
   if (context.witness_name) context.witness->name_save(context, mark, history);
   if (context.leads()) {

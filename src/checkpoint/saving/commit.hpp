@@ -46,8 +46,9 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
 /// mark. `mark.held` is what the disks hold of the record, and `holders` are those of the saved checkpoint.
-/// The witness hears of it first, with the `history` of a new checkpoint.
+/// The witness hears of it first, with the `history` of a new checkpoint. Both are told of the step that
+/// `stays_saved` instead, unless that is 0.
 void declare_saved(const Context& context, Mark mark, Keeper& record, std::vector<Holders> holders,
-                   std::optional<Digest> history);
+                   std::optional<Digest> history, Step stays_saved);
 
 }  // namespace spikemux::checkpoint

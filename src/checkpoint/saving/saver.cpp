@@ -62,6 +62,7 @@ Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
       held_at_start_(start.held),
+      stays_saved_(start.stays_saved),
       record_(*start.record),
       saved_step_(start.saved),
       submitted_step_(start.step),
@@ -302,7 +303,8 @@ void Saver::commit(Commit commit) {
   if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, {}, chain});
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt);
+  declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt,
+                stays_saved_);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;

@@ -122,6 +122,7 @@ class Saver {
   const Context& context_;
   const std::uint64_t recoveries_;
   const Step held_at_start_;
+  const Step stays_saved_;
   Keeper& record_;
   std::atomic<Step> saved_step_;
   std::atomic<Duration> link_time_{};

@@ -25,6 +25,10 @@ struct StartingPoint {
   std::vector<Link> close_links = {};  ///< Those whose files the disks had no room to move apart.
   bool has_kept_folders = false;       ///< On any disk.
   std::vector<Step> kept = {};         ///< Ascending. Those beyond `saved` need not be kept again.
+  /// Unless it is 0, the interval that reaches this step ends with a save, which the run waits for.
+  Step due = 0;
+  /// Unless it is 0, the marks go on naming this later step, and the run stops once it has saved `due`.
+  Step stays_saved = 0;
 };
 
 }  // namespace spikemux::checkpoint
