@@ -112,29 +112,42 @@ def test_a_file_that_the_script_keeps_open_shows_each_trial(tmp_path):
             assert len(times) == results()[1][0] - count and began < times[0] and times == sorted(set(times))
 
 
-@pytest.mark.parametrize("node", [2, 3])
-def test_a_disk_without_room_to_overwrite_shared_blocks_keeps_all_files(node, tmp_path, monkeypatch):
-    class SharedBlocks(io.FileIO):
-        """Of its old text, only the first 100 bytes can be overwritten."""
+@pytest.mark.parametrize("nth", [1, 2])
+def test_a_disk_without_room_for_a_new_text_keeps_all_files(nth, tmp_path, monkeypatch):
+    """The old text may free none, if a copy shares its blocks."""
 
-        def write(self, data):
-            if 100 <= self.tell() < size:
-                raise OSError(errno.ENOSPC, "no space")
-            return super().write(data[: 100 - self.tell()] if self.tell() < 100 else data)
+    def reserve(file, offset, size):
+        sizes.append(size)
+        if len(sizes) == nth:
+            raise OSError(errno.ENOSPC, "no space")
 
-    def opening(path, mode="r", buffering=-1, *more, real=Path.open, **keys):
-        if (path, mode) != (shared, "r+b"):
-            return real(path, mode, buffering, *more, **keys)
-        return io.BufferedRandom(SharedBlocks(path, "r+")) if buffering else SharedBlocks(path, "r+")
-
-    results = recorded(tmp_path / "data", may_overwrite=True)
+    results, sizes = recorded(tmp_path / "data", may_overwrite=True), []
     nest.Simulate(200)
-    shared = tmp_path / f"data/spike_recorder-{node}-0.dat"
-    before, size = results(), shared.stat().st_size
-    monkeypatch.setattr(Path, "open", opening)
+    before = results()
+    monkeypatch.setattr(os, "posix_fallocate", reserve)
     with pytest.raises(OSError, match="no space"):
         nest.Simulate(400)
     assert results() == before
+    nest.Simulate(400)
+    assert sizes[-2:] == [len(text) for text in results()[-1].values()]
+
+
+@pytest.mark.parametrize("function", ["posix_fallocate", "truncate"])
+def test_a_kill_while_a_file_is_overwritten_leaves_one_trial_in_it(function, tmp_path):
+    def play(name, durations, kills=False):
+        recorded(tmp_path / name, may_overwrite=True)
+        for duration in durations:
+            if kills and duration == durations[-1]:
+                setattr(os, function, lambda *_: os.kill(os.getpid(), signal.SIGKILL))
+            nest.Simulate(duration)
+
+    def outcome(name, *more):
+        (child := multiprocessing.get_context("fork").Process(target=play, args=(name, *more))).start()
+        child.join()
+        return child.exitcode, (tmp_path / name / "spike_recorder-2-0.dat").read_text()
+
+    start()
+    assert outcome("killed", [200, 50], True) == (-signal.SIGKILL, outcome("plain", [200])[1])
 
 
 def test_a_sigterm_while_files_are_overwritten_leaves_only_one_trial_in_them(tmp_path):

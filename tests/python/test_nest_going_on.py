@@ -165,8 +165,8 @@ def test_another_request_is_refused_with_its_line(old, new, line, words, whole, 
 @pytest.mark.parametrize(
     "spoil, words",
     [
-        (lambda run: (run / "answers.log").unlink(), "lacks the answers"),
-        (lambda run: (run / "answers.log").write_bytes((run / "answers.log").read_bytes()[:9000]), "damaged"),
+        (lambda run: [file.unlink() for file in run.glob("answers.log*")], "lacks the answers"),
+        (lambda run: [os.truncate(file, 9000) for file in run.glob("answers.log*")], "damaged"),
         (lambda run: spikemux.program.call("resume", run, "--duration", "300"), "without its script"),
     ],
 )
@@ -179,7 +179,9 @@ def test_saved_steps_are_never_given_up_for_lack_of_answers(spoil, words, whole,
     assert contents(tmp_path / "kept") == before
 
 
-@pytest.mark.parametrize("names", [["answers.log"], ["model/changes.log", "model/changes.log.spare"]])
+@pytest.mark.parametrize(
+    "names", [["answers.log", "answers.log.spare"], ["model/changes.log", "model/changes.log.spare"]]
+)
 def test_a_power_loss_may_take_the_unsaved_end_of_either_file(names, whole, tmp_path, monkeypatch):
     start(tmp_path, monkeypatch, "5 all-kill", "--threads", "1", "--checkpoint-every", "100")
     for file in (tmp_path / "kept/run-1" / name for name in names):
@@ -306,11 +308,10 @@ def test_a_sigterm_during_the_earlier_answers_starts_no_simulation(tmp_path, mon
     before = contents(tmp_path / "kept")
     signalling = """
 from spikemux.nest.recollection import Recollection
-def replies(earlier, request, real=Recollection.replies):
-    if not earlier.has_simulated_further and request.is_logged and turn == 3:
-        signal.raise_signal(signal.SIGTERM)
-    return real(earlier, request)
-Recollection.replies = replies
+def close(earlier, real=Recollection.close):
+    signal.raise_signal(signal.SIGTERM)
+    real(earlier)
+Recollection.close = close
 for turn in"""
     assert (
         start(tmp_path, monkeypatch, text=LOOP.replace("for turn in", signalling)).returncode
@@ -346,31 +347,38 @@ trial(7)
 
 
 def test_a_read_after_a_ctrl_c_does_not_cost_the_earlier_starts_steps(tmp_path, monkeypatch):
-    """It starts anew in run-2, which ends long before run-1."""
+    """It starts anew in run-1.2, which ends long before run-1."""
     monkeypatch.setenv("ENDS", "")
     expected = alone(SAVING, tmp_path)
     start(tmp_path, monkeypatch, "6 exit", text=SAVING)
     assert start(tmp_path, monkeypatch, "1", text=SAVING).returncode == 1
-    repetition = contents(tmp_path / "kept/run-2")
+    repetition = contents(tmp_path / "kept/run-1.2")
     for _ in range(2):
         last = start(tmp_path, monkeypatch, text=SAVING)
         assert (last.returncode, last.stdout) == expected
-        assert contents(tmp_path / "kept/run-2") == repetition != {}
+        assert contents(tmp_path / "kept/run-1.2") == repetition != {}
     assert json.loads((tmp_path / "kept/run-1/report.json").read_text())["first_step"] > 1500
-    assert spikemux.Run(tmp_path / "kept/run-3").status().last_saved_step == 70
+    assert spikemux.Run(tmp_path / "kept/run-2").status().last_saved_step == 70
 
 
-def test_a_script_that_has_simulated_on_after_a_ctrl_c_goes_on_from_there(tmp_path, monkeypatch):
+@pytest.mark.parametrize("read, name", [("pass", "run-1"), ("neurons[:7].V_m", "run-1.2")])
+def test_a_script_that_has_simulated_on_after_a_ctrl_c_goes_on_from_there(read, name, tmp_path, monkeypatch):
+    """Only another request than the undone one takes a folder beside the run's."""
     text = SAVING.replace(
         "    sys.exit(1)", "    for turn in range(turn, 6):\n        trial()\n    sys.exit(1)"
+    ).replace("print(neurons.V_m)\n", f"{read}\n")
+    text = text.replace(
+        "    if request.verb == 1 and", "    yield from real(server, request)\n    if request.verb == 1 and"
     )
-    text = text.replace("    print(neurons.V_m)\n", "    neurons.V_m\n")
+    text = text.replace("    return real(server, request)\n", "")
     monkeypatch.setenv("ENDS", "")
     expected = alone(text, tmp_path)
-    assert start(tmp_path, monkeypatch, "1", text=text).returncode == 1
-    last = start(tmp_path, monkeypatch, text=text)
-    assert (last.returncode, last.stdout) == expected
-    assert json.loads((tmp_path / "kept/run-2/report.json").read_text())["first_step"] > 1500
+    first = start(tmp_path, monkeypatch, "1", text=text)
+    assert first.returncode == 1 and expected[1].startswith(first.stdout) and first.stdout.count("\n") == 12
+    assert max((tmp_path / "kept").glob("run-*")).name == name
+    last = start(tmp_path, monkeypatch, "1", text=text.replace("range(turn, 6)", "range(turn, 8)"))
+    assert (last.returncode, last.stdout.splitlines()) == (1, expected[1].splitlines()[:16])
+    assert json.loads((tmp_path / "kept" / name / "report.json").read_text())["first_step"] > 1500
 
 
 def test_a_script_that_dies_before_its_first_request_goes_on(whole, tmp_path, monkeypatch):

@@ -30,6 +30,7 @@ from live_scripts import (
 )
 from random_scripts import LEARNING, Script
 from script_commands import environment, run_text
+from script_machines import wait_until
 from spikemux.forks import handling
 from spikemux.nest import listing, server
 from spikemux.program import attempt, call
@@ -444,9 +445,10 @@ def test_a_killed_run_resumes_up_to_the_scripts_last_simulate(tmp_path):
         nest.Simulate(12.3)
     os.killpg(group(), signal.SIGKILL)
     times = recorder.events["times"]
+    wait_until(lambda: spikemux.Run(tmp_path / "run-1").status().state == "failed")
+    run = spikemux.Run(shutil.copytree(tmp_path / "run-1", tmp_path / "killed"))
     nest.ResetKernel()
-    assert spikemux.Run(tmp_path / "run-2").status().state == "finished"
-    run = spikemux.Run(tmp_path / "run-1")
+    assert spikemux.Run(tmp_path / "run-1").status().state == "finished"
     assert "at least 98.4" in attempt("resume", run.folder, "--duration", "95").stderr
     spikemux.resume(run, progress=False)
     assert run.spikes().steps.tolist() == np.rint(times * 10).tolist()

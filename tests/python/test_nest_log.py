@@ -228,9 +228,9 @@ def test_a_kept_run_ends_at_the_scripts_clock_if_the_log_is_lost_after_the_last_
             wait_until(lambda: spikemux.Run(second).status().last_saved_step == 800)
             lose_log_and_first_rank([first])
         assert machines.ends() == [alone(text, tmp_path), SERVED]
-    status = spikemux.Run(max(first.parent.glob("run-*"))).status()
+    status = spikemux.Run(first).status()
     assert (status.state, status.done_step) == ("finished", 959)
-    assert spikemux.Run(first).status().state != "finished"
+    assert [*first.parent.glob("run-*")] == [first]
 
 
 @pytest.mark.parametrize("lost", ["steps", "weights"])

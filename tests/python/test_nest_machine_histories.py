@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 import spikemux
-from known_bugs import demand, open_bug
 from live_scripts import assert_equals_reference
 from machine_trials import resume
 from script_machines import EVICTING, NETWORK, Machines, wait_until
@@ -136,7 +135,6 @@ def test_a_refused_start_leaves_no_changes_of_the_other_history(tmp_path):
         assert [each.returncode for each in resume(machines, [0, 1, 2], 140)] == [0] * 3
 
 
-@open_bug(1384, "only a refusal cuts the log back")
 def test_nor_does_a_start_that_fails_before_the_witness_has_answered(tmp_path):
     with Machines(tmp_path, TEXT, 3, *EVICTING, "--out", "kept", "--checkpoint-every", "20") as machines:
         with other_history_in_the_middle(machines, tmp_path):
@@ -146,7 +144,6 @@ def test_nor_does_a_start_that_fails_before_the_witness_has_answered(tmp_path):
             assert [each.returncode for each in failures] == [3, 3]
             hidden.rename(head)
         ends = resume(machines, [0, 1, 2], 140)
-        demand("differs from the log with which the run has gone on" not in ends[0].stderr)
         assert [each.returncode for each in ends] == [0] * 3
 
 

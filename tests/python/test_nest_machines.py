@@ -117,7 +117,7 @@ trial()
 
 @pytest.mark.parametrize("taken", ["machine-0/kept", "machine-2/kept", "kept"])
 def test_another_scripts_run_is_refused_and_stays_as_it_is(taken, tmp_path):
-    other = TRIALS if taken == "machine-2/kept" else TRIALS.replace("400.0", "401.0")
+    other = TRIALS.replace("400.0", "401.0")
     assert run_text(other, "--threads", "1", "--out", taken, folder=tmp_path).returncode == 0
 
     def files():

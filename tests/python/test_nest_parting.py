@@ -336,7 +336,7 @@ def test_a_value_can_be_put_back_after_an_undone_simulate(undone, later_ms, tmp_
     neurons.I_e = 0.0
     nest.Simulate(later_ms)
     nest.ResetKernel()
-    assert_stays_silent(tmp_path / "run-2")
+    assert_stays_silent(max(tmp_path.glob("run-*")))
 
 
 def cut_synapses(count):

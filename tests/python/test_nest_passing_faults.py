@@ -215,3 +215,24 @@ nest.GetPosition(nest.Create("iaf_psc_exp", 3, positions=nest.spatial.free(nest.
 print(on_disk() == before)
 """
     assert alone(text, tmp_path) == (0, "True\n")
+
+
+def test_a_chief_that_is_killed_after_it_has_told_the_end_does_not_delay_the_script(tmp_path):
+    """The script loses the answer, and asks a successor once the other machine has left."""
+    text = f"""{NETWORK}
+from spikemux.nest.crew import Crew
+def ask_once(crew, question, real=Crew._ask_once):
+    answer = real(crew, question)
+    if "end" in question:
+        Crew._ask_once = real
+        rest()
+        crew._replace_chief()
+        return real(crew, question)
+    return answer
+Crew._ask_once = ask_once
+trial()
+"""
+    with Machines(tmp_path, text, 2) as machines:
+        with machines.resting():
+            assert machines.end(1) == SERVED
+        assert machines.end(0)[0] == 0 and "waiting to tell" not in machines.errors(0)

@@ -39,11 +39,15 @@ class Crew:
         with self._socket:
             self._start_chief()
 
-    def begin_run(self, number: int, kept_id: int) -> Table:
-        """Waits for the other machines. Gives the options with which this one must start the run."""
-        answer = self._ask({"begin": number, "run": kept_id})
+    def begin_run(self, folder: Path, kept_id: int, model: Path | None) -> tuple[Table, bool]:
+        """Waits for the other machines.
+
+        Gives the options with which this one must start the run, and whether any machine already holds that.
+        With a `model`, it may be one that only the others hold.
+        """
+        answer = self._ask({"begin": folder.name, "run": kept_id, "model": list(os.fsencode(model or ""))})
         self.machines, self.was_stopped = answer["machines"], False
-        return dict(answer["options"])
+        return dict(answer["options"]), answer["is_kept"]
 
     def check_start(self) -> None:
         """Raises if the run waits for a machine that will not come."""

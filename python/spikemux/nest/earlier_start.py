@@ -1,16 +1,17 @@
 """What an earlier start of the script has left in --out."""
 
-import fcntl
 import json
 import os
 from contextlib import ExitStack, suppress
 from functools import cached_property
 from multiprocessing.util import Finalize
 from pathlib import Path
-from weakref import finalize
 
 from ..interrupts import uninterrupted
+from .out_lock import OutLock
 from .pending import on_failure
+
+NAMES = "recorders-files"
 
 
 class EarlierStart:
@@ -21,26 +22,20 @@ class EarlierStart:
         self._out = out
         self._process = os.getpid()
         self._set_aside: set[Path] = set()
+        self._made: set[str] = set()  # The recorders' files that this start has noted.
         self._at_exit: Finalize | None = None
 
-    def has_left(self, run: Path) -> bool:
-        return self._is_ours() and (run / "run.json").exists()
-
-    def note_run(self, run: Path, only_repeats: bool) -> None:
-        """Such a one has started anew, though the run before it is sound, and has simulated nothing new."""
-        if self._is_ours():
-            with suppress(OSError):  # Either run gives the right answers.
-                _mark_of(run).touch() if only_repeats else _mark_of(run).unlink()
-
-    def only_repeats(self, run: Path) -> bool:
-        return self.has_left(run) and _mark_of(run).exists()
+    def is_ours(self) -> bool:
+        """Not in a worker, nor while another script lives."""
+        return self._process == os.getpid() and self._has_lock
 
     def make_way(self, file: Path, pending: ExitStack) -> None:
         """A recorder may replace its earlier file once, but a script that is refused must not cost that."""
-        if not (self._is_ours() and str(file) in self._files):
+        if not (self.is_ours() and str(file) in self._files):
             return
         with uninterrupted(), suppress(FileNotFoundError):
             self._files.remove(str(file))
+            self._made.add(str(file))
             on_failure(pending, lambda: self._files.add(str(file)))
             if _aside(file).exists():  # A start was killed before it had got as far.
                 file.unlink(missing_ok=True)
@@ -60,47 +55,51 @@ class EarlierStart:
         with suppress(FileNotFoundError):
             _aside(file).replace(file) if puts_back else _aside(file).unlink()
 
-    def note_written(self, file: Path) -> None:
-        if self._out and self._is_ours():
-            with open(self._out / "recorders-files", "a", encoding="ascii") as names:
-                names.write(f"\n{json.dumps(str(file))}")
+    def note_files(self, files: list[Path]) -> None:
+        """Before a recorder makes them, or a power loss could leave files that bar the script."""
+        if not (self._out and self.is_ours()):
+            return
+        if new := [name for name in map(str, files) if self._is_new(name)]:
+            _append_for_good(self._out / NAMES, "".join(f"\n{json.dumps(name)}" for name in new))
+            self._made.update(new)
 
-    def _is_ours(self) -> bool:
-        return self._process == os.getpid() and self._has_lock
+    def _is_new(self, name: str) -> bool:
+        return not (name in self._files or name in self._made or os.path.lexists(name))
 
     @cached_property
     def _has_lock(self) -> bool:
-        """Not while another script lives. A file system that cannot tell leaves that to the runs' locks."""
-        if self._out is None:
-            return False
-        try:
-            self._out.mkdir(parents=True, exist_ok=True)
-            close = finalize(self, os.close, folder := os.open(self._out, os.O_RDONLY))
-        except OSError:  # The program says what is wrong with it.
-            return False
-        close.atexit = False
-        os.register_at_fork(after_in_child=close)  # A worker may outlive a killed script.
-        with suppress(OSError):
-            try:
-                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                return False
-        return True
+        return self._out is not None and OutLock(self._out).take()
 
     @cached_property
     def _files(self) -> set[str]:
+        """Those that earlier starts have made, and this one has not yet replaced."""
         assert self._out is not None
-        names, files = self._out / "recorders-files", set()
-        if not any(self._out.glob("run-*/run.json")):  # The files are then all that is left of those runs.
-            names.unlink(missing_ok=True)
+        names, files = self._out / NAMES, set()
         for line in names.read_bytes().splitlines() if names.exists() else ():
             with suppress(ValueError):  # A kill may have cut it off.
                 files.add(json.loads(line))
+        if not any(self._out.glob("run-*/run.json")) and any(map(_has_events, files)):
+            names.unlink()  # The user has removed the runs, and those files are all that is left of them.
+            return set()
         return files
 
 
-def _mark_of(run: Path) -> Path:
-    return run.with_name(f".{run.name}-only-repeats")
+def _append_for_good(file: Path, text: str) -> None:
+    with file.open("a", encoding="ascii") as opened:
+        is_new = opened.tell() == 0
+        opened.write(text)
+        opened.flush()
+        os.fsync(opened.fileno())
+    for folder in file.parents[:2] if is_new else ():
+        with suppress(OSError), ExitStack() as stack:  # Some file systems cannot, and need not.
+            stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+            os.fsync(descriptor)
+
+
+def _has_events(name: str) -> bool:
+    with suppress(OSError), open(name, "rb") as file:
+        return any(line[:1].isdigit() for line in file)
+    return False
 
 
 def _aside(file: Path) -> Path:

@@ -1,8 +1,9 @@
 """The files into which a recorder writes from one Prepare to the next."""
 
 import os
+import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from ..interrupts import uninterrupted
@@ -10,8 +11,6 @@ from ..sigterm import sigterm_passed_on_to
 from .earlier_start import EarlierStart
 from .errors import NESTError
 from .pending import on_failure
-
-PIECE_BYTES = 1 << 16
 
 
 class EventFiles:
@@ -23,14 +22,15 @@ class EventFiles:
         """NEST begins its files anew with each Simulate or Prepare. Here, old ones stay for now."""
         self._paths = [Path(name).absolute() for name in names]
         self._head = head
-        self._old: dict[Path, int] = {}  # With the size of the old text, once `write` has found it.
+        self._old: set[Path] = set()  # Those whose text the next `write` replaces.
+        self._new: dict[Path, bytes] = {}  # Their new text, until the call is final.
+        if not may_overwrite:
+            earlier.note_files(self._paths)
         for name, path in zip(names, self._paths, strict=True):
             try:
                 if not may_overwrite:
                     earlier.make_way(path, pending)
                 self._claim(path, may_overwrite, pending)
-                if not may_overwrite:
-                    earlier.note_written(path)
             except FileExistsError:
                 raise NESTError(f"the file {name} exists, and nest.overwrite_files is False") from None
             except (FileNotFoundError, NotADirectoryError, IsADirectoryError, PermissionError) as error:
@@ -38,7 +38,7 @@ class EventFiles:
 
     def _claim(self, path: Path, may_overwrite: bool, pending: ExitStack) -> None:
         if may_overwrite and os.path.lexists(path):
-            self._old[path] = 0
+            self._old.add(path)
             if path.is_file() or path.is_dir():
                 path.open("a").close()  # It must not fail only after a long simulation.
             return
@@ -53,51 +53,42 @@ class EventFiles:
             self._paths[at] = Path(f"/proc/self/fd/{descriptor}")
 
     def write(self, lines_by_thread: Iterable[Iterable[str]], pending: ExitStack) -> None:
-        """Behind any old text."""
-        if self._old:  # A SIGTERM must not leave both texts in a file.
+        if self._old:  # A SIGTERM must not leave some files old and others new.
             pending.enter_context(sigterm_passed_on_to(lambda: None))
         for path, lines in zip(self._paths, lines_by_thread, strict=False):
-            size = pending.enter_context(_extending(path))
+            head = self._head if path in self._old else ""
+            if head and path.is_file():
+                self._new[path] = "".join([head, *lines]).encode("ascii")
+                continue
+            pending.enter_context(_extending(path))
             with path.open("a", encoding="ascii") as file:
-                if path in self._old:
-                    self._old[path] = size
-                    file.write(self._head)
+                file.write(head)
                 file.writelines(lines)
 
     def replace_old_text(self, pending: ExitStack) -> None:
-        for path, size in self._old.items():
-            if size > 0:
-                pending.enter_context(_without_first(size, path))
+        while self._new:
+            pending.enter_context(_replacing(*self._new.popitem()))
         self._old.clear()
 
 
 @contextmanager
-def _without_first(size: int, path: Path) -> Iterator[None]:
-    """In place, since the script may have it open. That takes room if a copy shares the file's blocks."""
-    overwritten, moved = bytearray(), 0
-    try:
-        with path.open("r+b", buffering=0) as file:
-            while piece := os.pread(file.fileno(), PIECE_BYTES, size + moved):
-                old = os.pread(file.fileno(), min(len(piece), max(size - moved, 0)), moved)
-                with uninterrupted():
-                    count = file.write(piece)
-                    overwritten += old[:count]
-                moved += count
+def _replacing(path: Path, text: bytes) -> Iterator[None]:
+    """In place, since the script may have it open. It is emptied first, so no kill leaves a mix of both."""
+    with ExitStack() as room:
+        with suppress(PermissionError):  # The file may be all that the user may write there.
+            spare = room.enter_context(tempfile.TemporaryFile(dir=path.resolve().parent))
+            os.posix_fallocate(spare.fileno(), 0, len(text))
         yield
-    except BaseException:
-        with uninterrupted(), path.open("r+b") as restored:
-            restored.truncate(size)  # First, to make room.
-            restored.write(overwritten)
-        raise
-    os.truncate(path, moved)
+    os.truncate(path, 0)
+    with path.open("ab") as file:
+        file.write(text)
 
 
 @contextmanager
-def _extending(path: Path) -> Iterator[int]:
-    """Gives the size so far."""
+def _extending(path: Path) -> Iterator[None]:
     size = path.stat().st_size if path.exists() else 0
     try:
-        yield size
+        yield
     except BaseException:
         if path.is_file() and path.stat().st_size > size:
             os.truncate(path, size)

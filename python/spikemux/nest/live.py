@@ -1,8 +1,10 @@
 """Carries out a script's Simulates with one program that lives until ResetKernel.
 
 The model of the first Simulate and the transcript give every result. So wherever the program is not at the
-script's clock, as after a Ctrl-C, in a forked child or after the loss of too many machines, another is
-started and taken there. A script that is itself started again finds its runs in the same order.
+script's clock, as after a Ctrl-C, in a forked child or after a fault, another is started and taken there.
+
+If the runs are kept, `run-N` is the script's Nth trial, and that other program goes on in the same folder,
+as in a later job. A script that asks something else after an undone call gets a folder beside it, `run-N.2`.
 """
 
 import errno
@@ -12,7 +14,6 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import count
 from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -38,7 +39,7 @@ from .options import Options
 from .parting_edit import PartingEdit
 from .patches import Patch
 from .pending import on_trial
-from .recollection import OtherScript, Recollection
+from .recollection import AnswersEnded, OtherScript, Recollection, UnusableRun
 from .scratch import Scratch
 from .server import Command, Server
 from .settings import Settings
@@ -51,6 +52,8 @@ MOST_RETRIES = 2  # Of one call, on the same machines.
 RETRY_PAUSE_S = 10  # Before each but the first, since a disk's or a port's fault may last for a while.
 EDIT_NAME = "the change"  # In the program's messages.
 RESUME_ADVICE = re.compile(r"\nspikemux: to go on: .*")  # It is of no use for a temporary folder.
+# A kept run remembers these, but a later job has only the machines and options of its own command.
+BARE_LAYOUT = {"hosts": "localhost", "racks": "none", "spares": 0, "evict_after": "never"}
 
 Result = TypeVar("Result")
 
@@ -59,10 +62,6 @@ def is_disks_fault(error: BaseException, is_restart: bool) -> bool:
     """An error without a number is the script's own, such as the TimeoutError of its alarm."""
     number = error.errno if isinstance(error, OSError) else None
     return number == errno.EIO or (is_restart and bool(number))
-
-
-class Superseded(Exception):
-    """The script's earlier start has left this run here, and has gone on in the next."""
 
 
 class Script(Protocol):
@@ -90,12 +89,12 @@ class LiveRun:
         self._server: Server | None = None
         self._is_in_step = False
         self.is_kept = False  # Its folder.
-        self._number = 0  # Of its folder.
-        self._returns_again = False  # To that folder, since the program has failed before its first answer.
-        self._was_lost = False  # The one before, with steps that the next must repeat.
-        self._sound_first: Table | None = None  # The model of the run before, if that could go on.
-        self._is_superseded = False  # That run, by the very next.
-        self._only_repeats = False  # What that run has simulated.
+        self._number = 0  # Of its trial, once that has been started.
+        self._side = 1  # Which of that trial's folders it has.
+        self._has_undone_call = False  # So that folder may be ahead of the script, with that call's changes.
+        self._has_simulated = False  # A program of this process, in that folder.
+        self._own_folder: Path | None = None  # The last that this process has begun.
+        self._accepts_loss = False  # In the present call.
         self._scratch: Scratch | None = None
         self._parting_edit = PartingEdit()
         self._at_exit: Finalize | None = None
@@ -111,9 +110,7 @@ class LiveRun:
             self._first, self._latest, self._slice_steps = document, document, slice_steps
             self._listed_draws = self._settings.listed_draws.table(document["simulation"]["seed"])
         requests, replies = self._send_after_edit(document, state, [advance(last_step)], is_whole=True)
-        if self._only_repeats:
-            self._options.earlier_start.note_run(self._folder, only_repeats=False)
-            self._only_repeats = False
+        self._has_undone_call = False
         earlier = self._arrivals.samples_after(now - slice_steps) if self._arrivals else NO_SAMPLES
         arrivals = Arrivals(replies, document["recorder"], earlier)
         pending.enter_context(self._parting_edit.being_sent())
@@ -169,6 +166,10 @@ class LiveRun:
     def read(self, request: Request) -> bytearray:
         [reply] = self._send([request])
         self._is_in_step = True
+        if self.is_kept:  # Its folder may have to get this answer again.
+            assert self._transcript is not None
+            with self._transcript.adding([request]):
+                pass
         return reply
 
     @handlers_put_off()
@@ -185,23 +186,50 @@ class LiveRun:
     def leave_changes(self) -> None:
         """For a kept run. To send each at once would rebuild synapses and take streams of noise each time."""
         step, parting, text = self._settings.step, self._parting_edit, None
+        parting.note_change(step)
+        is_behind = self._has_undone_call or not self._is_in_step
         try:
-            if parting.count_change(step) or not self._is_in_step:
+            if parting.count_change(step) or is_behind:
                 text = self._unsent_changes()
             # After an undone call, the run is ahead of the script, and has that call's changes.
-            if not self._is_in_step and (text != "" or parting.exists_at(step)):
+            if (is_behind or not self._is_in_step) and (text != "" or parting.exists_at(step)):
                 with suppress(InputError, Mistake):
-                    self._retrying(self._catch_up)
+                    self._retrying(self._leave_undone_call)
         finally:
             parting.leave(step, text)
+        self._take_over_if_ahead()
 
     def leave_patch(self, patch: Patch) -> None:
         """The same, in a time that does not grow with the changes before it."""
         step, parting = self._settings.step, self._parting_edit
         if (text := patch.text(self._latest, parting.arrays_at(step))) == "":
             return
-        if not (self._is_in_step and text and parting.extend(step, text)):
-            self.leave_changes()
+        if self._has_undone_call or not (self._is_in_step and text and parting.extend(step, text)):
+            return self.leave_changes()
+        parting.note_change(step)
+        self._take_over_if_ahead()
+
+    def _take_over_if_ahead(self) -> None:
+        """Only the program can store a change that the earlier start may not have made."""
+        earlier = self._server.earlier if self._server and self._is_in_step else None
+        if earlier is None or earlier.has_simulated_further:
+            return
+        if not (earlier.has_finished and self._parting_edit.is_within_end_of(self._folder)):
+            self._retrying(self._take_over)
+
+    @handlers_put_off()
+    def _take_over(self) -> None:
+        with self._caught_up() as server:
+            server.require_whole_log()
+            self._is_in_step = True
+
+    def _leave_undone_call(self) -> None:
+        self._catch_up()
+        earlier = self._server and self._server.earlier
+        if earlier and earlier.has_simulated_further and self._has_undone_call:
+            self._step_aside()
+            self._catch_up()
+        self._has_undone_call = False
 
     def _unsent_changes(self) -> str | None:
         """As an edit. None for a faulty model, which the next change may mend."""
@@ -244,6 +272,7 @@ class LiveRun:
                 f"{self._folder} lacks changes that the script made after its last Simulate: {refusal}"
             ) from None
         self._parting_edit.leave(self._settings.step, "")
+        self._parting_edit.note_end(self._settings.step)
         self._retrying(self._finish)
 
     def _finish(self) -> None:
@@ -260,7 +289,8 @@ class LiveRun:
     def _keep_spikes_for(self, tau_plus: float | None) -> None:
         """A longer one needs spikes that the server has forgotten."""
         if tau_plus != self._first["simulation"]["longest_tau_plus"]:
-            self._is_in_step = False
+            self._parting_edit.note_end(self._settings.step)
+            self._is_in_step, self._number = False, 0
             self._first = self._first | {
                 "simulation": self._first["simulation"] | {"longest_tau_plus": tau_plus}
             }
@@ -269,45 +299,80 @@ class LiveRun:
         """Returns the replies to the last."""
         return self._retrying(partial(self._send_once, requests))
 
+    def _note_undone_call(self) -> None:
+        """Between two calls, nothing else leaves the server out of step within a trial."""
+        if self._number and not self._is_in_step and self._options.out:
+            self._has_undone_call = True
+
+    def _may_step_aside_for(self, error: BaseException) -> bool:
+        """A folder beside the trial's may be that of another start's detour."""
+        is_new = isinstance(error, OtherScript) and error is not self._options.earlier_start.refusal
+        return is_new and (self._has_undone_call or self._side > 1)
+
+    def _step_aside(self) -> None:
+        self._dismiss()
+        self._side, self._has_undone_call, self._has_simulated = self._side + 1, False, False
+
     def _retrying(self, action: Callable[[], Result]) -> Result:
         failures: list[int] = []  # Each as the number of its run's machines.
+        self._accepts_loss = False
+        self._note_undone_call()
         while True:
             try:
                 return action()
             except BaseException as error:
-                crew, server = self._options.crew, self._server
-                server = server if server and server.has_started else None
-                has_ended = server and not server.is_open
-                if isinstance(error, OtherScript):  # No further run may begin if the script catches it.
-                    self._options.earlier_start.refusal = error
+                server = self._server if self._server and self._server.has_started else None
+                has_ended = bool(server and not server.is_open)
+                has_answered = self._is_in_step or bool(server and server.has_answered)
                 if not self._is_in_step:  # It must not go on computing for nobody.
                     self._dismiss()
-                if isinstance(error, Superseded):
-                    self._sound_first, self._is_superseded = None, True
-                    continue
-                machines = crew.machines if crew else 1
-                is_last = failures.count(machines) == MOST_RETRIES
-                if server and isinstance(error, RunStopped):
-                    if not self.is_kept:
-                        error.args = (RESUME_ADVICE.sub("", str(error)),)
-                    may_pass = server.was_killed or (crew and not (has_ended and crew.was_stopped))
-                    if is_last or not may_pass:
+                if isinstance(error, InputError) and not has_answered:
+                    if not self._gets_past_refusal(error, bool(server), bool(failures)):
                         raise
-                elif is_disks_fault(error, is_restart=bool(failures) and not server):
-                    if is_last:
-                        raise RunStopped(
-                            f"the simulation cannot start anew after a fault: {error}"
-                        ) from error
-                else:
+                elif not self._outlasts(error, server, has_ended, failures):
                     raise
-                failures.append(machines)
-                if not (server and server.was_killed):
-                    self._sound_first = None
-                # To start anew would give up all that the script's earlier starts have simulated.
-                self._returns_again = self._returns_again or bool(server and server.is_returning)
-                self._was_lost = self._settings.step > 0 and not self._returns_again
-                if failures.count(machines) > 1 and not (server and server.was_killed):
-                    time.sleep(RETRY_PAUSE_S)
+
+    def _gets_past_refusal(self, error: InputError, is_programs: bool, follows_fault: bool) -> bool:
+        """For a start that is refused."""
+        if self._may_step_aside_for(error):
+            self._step_aside()
+        elif not (follows_fault and self._has_simulated):
+            if isinstance(error, UnusableRun):  # No further run may begin if the script catches it.
+                self._options.earlier_start.refusal = error
+            elif self._settings.step == 0 and not self._holds_run():
+                self._number = 0  # A refused model counts as a trial, so a later job meets it again.
+            return False
+        elif is_programs and not self._accepts_loss:  # Nobody but this script has gone on with the run.
+            self._accepts_loss = True
+            say(f"a fault has cost saved steps of {self._folder}, which are simulated again")
+        else:
+            self._step_aside()
+            say(f"a fault has spoilt {self._folder}, so the simulation starts anew beside it: {error}")
+        return True
+
+    def _outlasts(
+        self, error: BaseException, server: Server | None, has_ended: bool, failures: list[int]
+    ) -> bool:
+        """Whether to try again after a fault, which it then adds to the `failures`."""
+        crew, was_killed = self._options.crew, server and server.was_killed
+        machines = crew.machines if crew else 1
+        is_last = failures.count(machines) == MOST_RETRIES
+        if isinstance(error, AnswersEnded):
+            may_pass = True
+        elif server and isinstance(error, RunStopped):
+            if not self.is_kept:
+                error.args = (RESUME_ADVICE.sub("", str(error)),)
+            may_pass = bool(was_killed or (crew and not (has_ended and crew.was_stopped)))
+        elif (may_pass := is_disks_fault(error, is_restart=bool(failures) and not server)) and is_last:
+            raise RunStopped(f"the simulation cannot go on after a fault: {error}") from error
+        if is_last or not may_pass:
+            return False
+        failures.append(machines)
+        if failures.count(machines) > 1 and not was_killed:
+            time.sleep(RETRY_PAUSE_S)
+        if server and not self.is_kept and self._settings.step > 0:
+            say("a fault has ended the simulation, which starts anew")
+        return True
 
     @contextmanager
     def _caught_up(self) -> Iterator[Server]:
@@ -319,7 +384,8 @@ class LiveRun:
         with sigterm_passed_on_to(server.terminate), refusals_at_script_lines(self._model_file):
             if is_behind:
                 for request in self._transcript:
-                    deque(server.ask(request), 0)
+                    if request.is_logged or self.is_kept:
+                        deque(server.ask(request), 0)
                 if self.is_kept and server.has_started:
                     self._parting_edit.move_to(self._folder)
             yield server
@@ -328,6 +394,8 @@ class LiveRun:
         with self._caught_up() as server:
             try:
                 replies = list(server.ask(requests[0]))
+            except UnusableRun:
+                raise
             except InputError:  # A refusal changes nothing.
                 self._is_in_step = server.is_open and not server.awaits_machines
                 raise
@@ -346,71 +414,60 @@ class LiveRun:
         model.document = with_nest_ids(with_stimulus_tables(self._first, self._settings), nodes)
         model.document["listed_draws"] = self._listed_draws
         self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
-        if not (is_child or self._returns_again):
-            take = self._options.next_run_number
-            self._number = take() if self._is_superseded else self._past_repetitions(take)
-            self._is_superseded = False
-        number, kept = (1, None) if is_child else (self._number, self._options.out)
-        self._folder: Path = (kept or scratch.path) / f"run-{number}"
-        if self._was_lost:
-            say(
-                "a fault has ended the simulation, which starts anew"
-                + (f" in {self._folder}" if kept else "")
-            )
-            self._was_lost = False
-        earlier, self._only_repeats = None, False
-        if kept and self._options.earlier_start.has_left(self._folder):
-            earlier = self._recollect()
-        elif kept:
-            self._only_repeats = self._first is self._sound_first
-            self._options.earlier_start.note_run(self._folder, self._only_repeats)
-        self._sound_first = self._first
+        if not (self._number or is_child):
+            self._number, self._side = self._options.next_run_number(), 1
+            self._has_undone_call = self._has_simulated = False
+        kept = None if is_child else self._options.out
+        name = f"run-{self._number}" + (f".{self._side}" if self._side > 1 else "")
+        self._folder: Path = kept / name if kept else scratch.path / "run-1"
+        self.is_kept = kept is not None
+        if not self._holds_run():
+            self._own_folder = self._folder
+        earlier = self._recollect() if self._may_return() and self._holds_run() else None
         last_spikes = LastSpikes(nodes.neurons, self._settings.file_ms(1))
         with uninterrupted():
-            self.is_kept = kept is not None
-            self._server = Server(partial(self._command, number), last_spikes, earlier)
+            self._server = Server(self._command, last_spikes, earlier)
             self._at_exit = Finalize(None, self.close, exitpriority=0)
-        self._returns_again = False
-        if not earlier:
+        if earlier and earlier.lack and not self._options.crew:
+            raise UnusableRun(earlier.lack)
+        if not earlier or earlier.lack:
             self._server.start()
         return self._server
 
-    def _past_repetitions(self, next_number: Callable[[], int]) -> int:
-        number, out = next_number(), self._options.out
-        while out and self._options.earlier_start.only_repeats(out / f"run-{number}"):
-            number = next_number()
-        return number
+    def _may_return(self) -> bool:
+        return self.is_kept and (self._options.earlier_start.is_ours() or self._folder == self._own_folder)
+
+    def _holds_run(self) -> bool:
+        return self.is_kept and (self._folder / "run.json").exists()
 
     def _recollect(self) -> Recollection:
         options = {"slice": self._slice_steps, "timeout": self._options.run_options.get("timeout")}
-        try:
-            with refusals_at_script_lines(self._model_file):
-                return Recollection(self._folder, self._model_file, options)
-        except InputError as error:
-            self._options.earlier_start.refusal = error
-            raise
+        with refusals_at_script_lines(self._model_file):
+            return Recollection(self._folder, self._model_file, options)
 
     @contextmanager
-    def _command(self, number: int, place: Table) -> Iterator[Command]:
-        """With a `place`, the script goes on there with the run of its earlier start."""
+    def _command(self, place: Table) -> Iterator[Command]:
+        """With a `place`, the script goes on there with the run in its folder.
+
+        If that has no answers, the program only gets the other machines' files, and ends with a fault.
+        """
         assert self._scratch is not None
-        earlier_start = self._options.earlier_start
-        if place:
-            following = self._past_repetitions(count(number + 1).__next__)
-            if earlier_start.has_left(self._folder.with_name(f"run-{following}")):
-                raise Superseded
-            if following > number + 1:
-                say(f"the script goes on in {self._folder}, since run-{number + 1} only repeats a part of it")
-        earlier_start.settle_files()
-        options = (
-            self._options.run_options | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
-        )
-        run_id = options.pop("script_run", 0)
+        given = {key: value for key, value in self._options.run_options.items() if value is not None}
+        options = given | {"slice": self._slice_steps, "temporary": not self.is_kept} | place
+        run_id, resumes = options.pop("script_run", 0), bool(place)
         if crew := self._options.crew:
-            options |= crew.begin_run(number, run_id)
-        if place:
+            layout, is_held = crew.begin_run(
+                self._folder, run_id, self._model_file if self._may_return() else None
+            )
+            options, resumes = options | layout, resumes or is_held
+        if resumes:
+            accepts_loss = self._accepts_loss or self._options.accepts_lost_steps
+            options = BARE_LAYOUT | options | {"accept_lost_steps": accepts_loss}
+        if place.get("asked_entries"):
             self._parting_edit.take_over(self._folder)
-        words: list[PathLike] = ["resume"] if place else ["serve", self._model_file, "--out"]
+        if place.get("asked_entries") or not resumes:
+            self._options.earlier_start.settle_files()
+        words: list[PathLike] = ["resume"] if resumes else ["serve", self._model_file, "--out"]
         with self._options.holding_kept_runs() as held:
             yield Command(
                 [*words, self._folder, *as_options(options)],
@@ -420,6 +477,7 @@ class LiveRun:
 
     def _dismiss(self) -> None:
         server, self._is_in_step = self._server, False
+        self._has_simulated |= bool(server and server.has_answered and self.is_kept)
         self._parting_edit.move_to(None)
         try:
             if server and self.is_kept:

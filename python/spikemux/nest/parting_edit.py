@@ -15,6 +15,7 @@ from ..interrupts import uninterrupted
 from .errors import say
 
 MOST_CHANGES = 100  # Each works out all before it, so a longer loop would take quadratic time.
+END_NAME = "ended-after-changes"
 ONLY_PATCHES = "[order]\n"  # The text before them, if there is no other change.
 
 
@@ -26,6 +27,7 @@ class PartingEdit:
         self._patches: list[str] = []  # They follow the text.
         self._arrays: set[Any] = set()
         self._changes = 0, 0  # A step, and how many were made at it.
+        self._made = 0, 0  # The same, with patches, and never restarted.
         self._has_warned = False
 
     def move_to(self, folder: Path | None) -> None:
@@ -35,9 +37,26 @@ class PartingEdit:
 
     def take_over(self, folder: Path) -> None:
         """From the script's earlier start, whose last changes no longer count."""
-        for file in folder.glob("unsent-changes-*"):
-            file.unlink()
+        for file in (*folder.glob("unsent-changes-*"), folder / END_NAME):
+            file.unlink(missing_ok=True)
         self.move_to(folder)
+
+    def note_change(self, step: int) -> None:
+        last, count = self._made
+        self._made = step, count + 1 if step == last else 1
+
+    def note_end(self, step: int) -> None:
+        """So that a later start can make as many changes again without the program."""
+        if self._folder is not None and self._made[0] == step:
+            with suppress(OSError):
+                (self._folder / END_NAME).write_text("{} {}\n".format(*self._made), encoding="ascii")
+
+    def is_within_end_of(self, folder: Path) -> bool:
+        """Whether the earlier start has ended that run after at least as many changes."""
+        with suppress(OSError, ValueError):
+            step, count = map(int, (folder / END_NAME).read_bytes().split())
+            return step == self._made[0] and self._made[1] <= count
+        return False
 
     def count_change(self, step: int) -> bool:
         """False if there are too many to work out their edit after each."""

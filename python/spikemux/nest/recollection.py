@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 from io import BufferedReader, FileIO
 from pathlib import Path
 
-from ..errors import InputError, error_for
+from ..errors import InputError, RunStopped, error_for
 from ..forks import no_fork
 from ..model import Table
 from ..program import as_options, file_for_messages
@@ -20,17 +20,26 @@ from .detached import exit_status_in, has_news, start_detached
 from .errors import script_line
 from .messages import ADVANCE, DONE, EDIT, Request
 
-HEAD, CHANGE, QUESTION, REPLY, END = range(5)
+HEAD, CHANGE, QUESTION, REPLY, END, LACK = range(6)
 PART = struct.Struct("<IIQ")
 
 
-class OtherScript(InputError):
+class UnusableRun(InputError):
+    """No script can go on with it."""
+
+
+class AnswersEnded(RunStopped):
+    """Their process was killed, or has met a disk's fault."""
+
+
+class OtherScript(UnusableRun):
     """The script asks something else than it did before."""
 
     def __init__(self, folder: Path, difference: str) -> None:
         super().__init__(
             f"{folder} already holds a run of an earlier start, and {difference}. Nothing in it was changed. "
             "Give the script its earlier text, seeds and input, or choose another --out"
+            + _old_numbering(folder)
         )
 
 
@@ -45,11 +54,12 @@ class Recollection:
             self._start(["answers", model_file, "--out", folder, *as_options(options)], stack)
             self._part, self._code, self._body = HEAD, 0, bytearray()
             self._take()
-            is_same, self.run_id, self._simulated_entries, self._has_finished = struct.unpack(
+            is_same, self.run_id, self._simulated_entries, self.has_finished = struct.unpack(
                 "<4Q", self._take()
             )
             if not is_same:
                 raise OtherScript(folder, _other_network(model_file, folder / "model"))
+            self.lack = self._body.decode(errors="replace") if self._part == LACK else ""  # Of the files.
             self._close = stack.pop_all().close
 
     def _start(self, arguments: list[str | Path], stack: ExitStack) -> None:
@@ -87,7 +97,7 @@ class Recollection:
         """Whether that has finished with just the changes that were asked again. It drops all questions."""
         while self._part in (QUESTION, REPLY):
             self._take()
-        return self._has_finished and self._part == END
+        return self.has_finished and self._part == END
 
     def replies(self, request: Request) -> Iterator[tuple[int, bytearray]]:
         """With their kinds. There are too few if the earlier start had got no further.
@@ -138,7 +148,25 @@ class Recollection:
             return part
         status = exit_status_in(self._control.recv(16))
         self._messages.seek(0)
-        raise error_for(status, self._messages.read().decode(errors="replace"))
+        error = error_for(status, self._messages.read().decode(errors="replace"))
+        if isinstance(error, InputError | RunStopped):
+            raise (UnusableRun if isinstance(error, InputError) else AnswersEnded)(str(error))
+        raise error
+
+
+def _old_numbering(folder: Path) -> str:
+    """Up to 0.10.0, a fault led to a further folder with the same model."""
+    with suppress(OSError, ValueError):
+        before = folder.with_name(f"run-{int(folder.name.removeprefix('run-')) - 1}")
+        ours, theirs = (
+            _without_comments((each / "model/model.toml").read_bytes()) for each in (folder, before)
+        )
+        if ours == theirs:
+            return (
+                f". But if spikemux 0.10.0 or earlier began {folder.name} after a fault in {before.name}, "
+                f"move {folder.name} away on each machine, and give each later folder the number before"
+            )
+    return ""
 
 
 def _without_comments(text: bytes | bytearray) -> list[bytes]:

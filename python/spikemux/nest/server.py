@@ -49,7 +49,7 @@ class Server:
         self.step = 0  # Up to which its events have come.
         self.last_spikes = last_spikes  # Up to that step.
         self.earlier = earlier  # Until they run out.
-        self.is_returning = earlier is not None  # Until the program has answered.
+        self.has_answered = False  # The program itself.
         self.echoes = False
         self.was_killed = False  # Whether `finish` has found that, by a signal that asks for no stop.
         self._command = command
@@ -117,7 +117,7 @@ class Server:
                 stream = self._send(request)
                 while True:
                     kind, size = REPLY_HEAD.unpack(self._receive(stream, REPLY_HEAD.size))
-                    self.is_returning = False
+                    self.has_answered = True
                     yield kind, self._receive(stream, size)
             except ConnectionError:  # A rank has died. The program goes back, and takes the request again.
                 self._hang_up()

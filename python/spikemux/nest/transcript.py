@@ -1,4 +1,7 @@
-"""The requests that have brought a simulation to the script's clock, with which another can get there too."""
+"""The requests that have brought a simulation to the script's clock, with which another can get there too.
+
+A kept run's also has its questions, so that a folder which has lost their answers gets them again.
+"""
 
 import os
 import struct

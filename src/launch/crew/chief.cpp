@@ -48,6 +48,8 @@ void tell_script(const Packet& answer) {
   send(STDIN_FILENO, text.data(), text.size(), MSG_NOSIGNAL);
 }
 
+Path path_in(const std::vector<unsigned char>& bytes) { return std::string(bytes.begin(), bytes.end()); }
+
 Packet failure(const std::exception& error) {
   const Outcome outcome = outcome_of(error);
   return {{"error", outcome.message}, {"status", outcome.exit_status}};
@@ -77,7 +79,9 @@ class Chief {
         read_question(0);
       }
       if (question_.contains("end")) {
-        end(question_["end"]);
+        if (!has_told_end_) end(question_["end"]);
+        has_told_end_ = true;
+        remember();
         return tell_script(Packet::object());  // Without an answer, the script asks a successor.
       }
       try {
@@ -102,7 +106,8 @@ class Chief {
 
   /// Before anyone hears of a change, so that a successor can go on if this process is killed.
   void remember() const {
-    const std::string text = Packet::array({order_.encode(), last_run_.encode(), question_, answer_}).dump();
+    const std::string text =
+        Packet::array({order_.encode(), last_run_.encode(), question_, answer_, has_told_end_}).dump();
     if (pwrite(memory_, text.c_str(), text.size() + 1, 0) != std::ssize(text) + 1)
       throw Fault("cannot note the state of the script's machines: " + errno_text());
   }
@@ -117,36 +122,47 @@ class Chief {
     last_run_ = CrewOrder::from(known.at(1).get<Bytes>(), count());
     question_ = known.at(2);
     answer_ = known.at(3);
+    has_told_end_ = known.at(4);
     for (const Machine machine : last_run_.machines) {
       if (machine != 0) members_[machine].heard = Duration();
     }
   }
 
   Packet answer_to(const Packet& question) try {
-    if (question.contains("begin")) return begin_run(question["begin"], question["run"]);
-    if (question.contains("dismiss")) {
-      const std::vector<unsigned char> folder = question["dismiss"];
-      return dismiss_run(std::string(folder.begin(), folder.end()));
-    }
+    if (question.contains("begin"))
+      return begin_run(question["begin"], question["run"], path_in(question["model"]));
+    if (question.contains("dismiss")) return dismiss_run(path_in(question["dismiss"]));
     check_start();
     return Packet::object();
   } catch (const Error& error) {
     return failure(error);
   }
 
-  /// `kept_id` is 0 unless the script goes on with a run.
-  Packet begin_run(std::uint64_t run_number, std::uint64_t kept_id) {
+  /// `kept_id` is 0 unless the script's own folder holds the run. `model` is empty if it may not go on with
+  /// any.
+  Packet begin_run(const std::string& folder, std::uint64_t kept_id, const Path& model) {
+    order_.folder = folder;
     call_roll();
-    order_.run_number = run_number;
+    if (kept_id == 0 && !model.empty()) kept_id = held_run_of(model);
     order_run(kept_id != 0 ? kept_id : random_id());
     std::size_t processes = 0;
     for (const Machine machine : order_.machines) processes += layout_.ranks_on(machine).size();
     Packet options = options_for_only(order_.machines, count(), settings_);
-    options.emplace("spares", "0");  // A kept run remembers those of an earlier job.
     options["hosts"] = runs_list_.only(order_.machines).text();
     options["processes"] = processes;
     options["script_run"] = order_.run;
-    return {{"machines", order_.machines.size()}, {"options", options}};
+    return {{"machines", order_.machines.size()}, {"options", options}, {"is_kept", kept_id != 0}};
+  }
+
+  /// The id of a run of that model which the members hold, as after the loss of the script's disk, or else 0.
+  std::uint64_t held_run_of(const Path& model) const try {
+    if (others([](const Member& each) { return each.report.held.id != 0; }).empty()) return 0;
+    const Digest digest = sim::load_model(model, {}).digest;
+    const MachineSet holders = others(
+        [&](const Member& each) { return each.report.held.id != 0 && each.report.held.model == digest; });
+    return holders.empty() ? 0 : members_[holders.front()].report.held.id;
+  } catch (const InputError&) {  // The run's start tells of that.
+    return 0;
   }
 
   /// Waits until all members are free for a run. With --evict-after, a majority leaves silent ones out.
@@ -356,6 +372,7 @@ class Chief {
   int memory_;
   Packet question_;                  // until it is answered
   Packet answer_ = {{"number", 0}};  // the latest, or the greeting
+  bool has_told_end_ = false;  // The members have then left, so a successor would wait for them in vain.
 };
 
 }  // namespace

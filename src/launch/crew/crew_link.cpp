@@ -13,7 +13,7 @@ Bytes CrewOrder::encode() const {
   out.put(number);
   put_machines(out, machines);
   out.put(run);
-  out.put(run_number);
+  out.array(folder);
   out.varint(keeps_runs ? 1 : 0);
   out.put(exit_status);
   return message;
@@ -22,7 +22,7 @@ Bytes CrewOrder::encode() const {
 CrewOrder CrewOrder::from(ByteView message, Machine machine_count) {
   ByteReader in(message);
   const auto number = [&] { return in.get<std::uint64_t>(); };
-  return {number(),         number(),     get_machines(in, machine_count), number(), number(),
+  return {number(),         number(),     get_machines(in, machine_count), number(), in.text(),
           in.varint() != 0, in.get<int>()};
 }
 
@@ -37,6 +37,7 @@ Bytes CrewReport::encode() const {
   out.varint(waits_outside ? 1 : 0);
   out.put(exit_status);
   out.array(last_words);
+  out.put(held);
   return message;
 }
 
@@ -44,7 +45,7 @@ CrewReport CrewReport::from(ByteView message) {
   ByteReader in(message);
   const auto number = [&] { return in.get<std::uint64_t>(); };
   const auto flag = [&] { return in.varint() != 0; };
-  return {number(), number(), number(), flag(), flag(), flag(), in.get<int>(), in.text()};
+  return {number(), number(), number(), flag(), flag(), flag(), in.get<int>(), in.text(), in.get<HeldRun>()};
 }
 
 CrewLink::CrewLink(const Request& request) : list_(request.host_options.hosts) {

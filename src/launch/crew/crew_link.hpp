@@ -14,16 +14,22 @@ inline constexpr int has_not_ended = -1;
 
 /// The chief's answer to every report.
 struct CrewOrder {
-  std::uint64_t script = 0;      ///< Random.
-  std::uint64_t number = 0;      ///< Raised whenever the members must answer anew.
-  MachineSet machines;           ///< Those of the run, with its spares.
-  std::uint64_t run = 0;         ///< The id of the one to take part in, or 0 between two.
-  std::uint64_t run_number = 0;  ///< Names its folder.
+  std::uint64_t script = 0;  ///< Random.
+  std::uint64_t number = 0;  ///< Raised whenever the members must answer anew.
+  MachineSet machines;       ///< Those of the run, with its spares.
+  std::uint64_t run = 0;     ///< The id of the one to take part in, or 0 between two.
+  std::string folder = {};   ///< The name of that run's, or between two of the next one's.
   bool keeps_runs = false;
   int exit_status = has_not_ended;  ///< The script's.
 
   Bytes encode() const;
   static CrewOrder from(ByteView message, Machine machine_count);
+};
+
+/// The one that a member has in the folder of the next run.
+struct HeldRun {
+  std::uint64_t id = 0;
+  Digest model = 0;
 };
 
 struct CrewReport {
@@ -35,6 +41,7 @@ struct CrewReport {
   bool waits_outside = false;       ///< It has had orders, and none of them had its machine.
   int exit_status = has_not_ended;  ///< Of its launcher for that order's run.
   std::string last_words = {};
+  HeldRun held = {};
 
   Bytes encode() const;
   static CrewReport from(ByteView message);

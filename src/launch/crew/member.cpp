@@ -79,6 +79,7 @@ class Member {
       return leave(fmt::format("another script has been started on {}", link_.name({0})));
     heard_ = link_.clock();
     if (order.script != order_.script || order.number > order_.number) next_report_ = {};
+    if (order.number > order_.number && order.run == 0) held_ = run_in(order.folder);
     if (order.number >= order_.number) order_ = std::move(order);
     if (contains(order_.machines, request_.host_options.index.value_or(0))) {
       place_ = Place::inside;
@@ -89,6 +90,14 @@ class Member {
     }
     if (order_.exit_status > exit_finished)
       leave(fmt::format("the script on {} has failed", link_.name({0})));
+  }
+
+  HeldRun run_in(const std::string& folder) const try {
+    if (!options_.keeps_runs || folder.empty()) return {};
+    const Manifest manifest = readable_manifest(request_.folder / folder).value_or(Manifest());
+    return {manifest.run, manifest.model};
+  } catch (const Error&) {  // The run's start tells of that.
+    return {};
   }
 
   void mind_silence() {
@@ -152,6 +161,7 @@ class Member {
       report.exit_status = ending_->exit_status;
       report.last_words = ending_->message;
     }
+    report.held = held_;
     link_.send(0, report.encode());
     next_report_ = link_.clock() + tick;
   }
@@ -168,6 +178,7 @@ class Member {
   Duration next_report_{};
   Reminder reminder_{5s};
   std::uint64_t run_id_ = 0;  // of `run_` or `ending_`
+  HeldRun held_;
   std::optional<ServedRun> run_;
   std::optional<Outcome> ending_;
   std::optional<Duration> unreadable_since_;

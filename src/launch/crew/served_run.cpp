@@ -26,7 +26,7 @@ constexpr off_t most_last_bytes = 2000;
 ServedRun::ServedRun(const Request& request, const CrewOptions& options, const MachineList& list,
                      const CrewOrder& order)
     : options_(options),
-      folder_(request.folder / fmt::format("run-{}", order.run_number)),
+      folder_(request.folder / order.folder),
       is_folder_new_(!make_system_disk()->is_folder(folder_)),
       timeout_(settings_from(request.options).timeout),
       messages_(checked(memfd_create("messages", MFD_CLOEXEC), "keep a launcher's messages")) {

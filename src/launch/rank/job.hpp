@@ -18,7 +18,7 @@ struct ScriptsReturn {
   ScriptsReturn(ScriptPlace at, std::uint64_t asked) : place(at), asked_entries(asked) {}
 
   ScriptPlace place;
-  std::uint64_t asked_entries;  ///< One more than were answered, within an advance.
+  std::uint64_t asked_entries;  ///< One more than were answered, within an advance. 0 if it lacks the files.
   /// Once the log ends there. It outlives the ranks, since a later cut would take the script's new changes.
   SharedArray<std::atomic<bool>> is_over{1};
 };

@@ -1,12 +1,19 @@
 // Ties a checkpoint of a script's run to the changes that it includes.
 #pragma once
 
+#include "launch/folder/files/change_file.hpp"
 #include "simulator/engine/engine.hpp"
 
 namespace spikemux::launch {
 
-/// After the engine's totals: the step of a checkpoint, and the digest of the changes that it includes.
-enum SteeredTotal : std::size_t { total_step = sim::total_count, total_changes, steered_total_count };
+/// After the engine's totals: the step of a checkpoint, the digest of the changes that it includes, and 1 if
+/// it was saved after the log's release.
+enum SteeredTotal : std::size_t {
+  total_step = sim::total_count,
+  total_changes,
+  total_released,
+  steered_total_count
+};
 static_assert(total_step == 3, "checkpoints store these positions");
 
 /// Throws InputError if the checkpoint with the `stored` totals was saved with other `changes` than the log
@@ -15,5 +22,9 @@ void require_same_changes(Step step, Totals stored, std::optional<Digest> change
 /// Collective. Likewise.
 void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
                           std::optional<Digest> changes, const Path& folder);
+
+/// Whether the `log` leads to the checkpoint with the `stored` totals. If that `is_saved`, other changes are
+/// left to require_same_changes(), since it is then the log that is wrong.
+bool leads_to(const ChangeFile& log, Step slice_steps, Step step, const Totals& stored, bool is_saved);
 
 }  // namespace spikemux::launch

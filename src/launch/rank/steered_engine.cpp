@@ -7,6 +7,7 @@
 
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/own_names.hpp"
 #include "launch/rank/saved_changes.hpp"
 #include "launch/serving/items_in_memory.hpp"
 #include "launch/serving/model_mending.hpp"
@@ -79,7 +80,8 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, RankWor
       monitor_(monitor),
       balanced_(job_, communicator, workers, monitor),
       outbound_(communicator, workers.size()),
-      log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()) {
+      log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()),
+      answer_copies_(communicator, job_, log_copies_.disk()) {
   model() = changeable(first_, job.manifest.slice_steps);
 #ifdef M_MXFAST
   // An edit frees thousands of small blocks. In the fast bins, the next large one would have to revisit them
@@ -89,44 +91,77 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, RankWor
 }
 
 void SteeredEngine::adjust(RunOptions& options) const {
+  options.interval_steps = interval_steps();
+  if (job_.is_served) options.last_step = max_step;
+}
+
+Step SteeredEngine::interval_steps() const {
   const Step slice = job_.manifest.slice_steps;
   // A device's delay may make the slice shorter than an exchange can be. A common multiple wastes none.
   const std::uint64_t common = std::lcm<std::uint64_t>(slice, first_.interval_steps);
-  options.interval_steps = common <= most_exchanges_in_an_interval * first_.interval_steps
-                               ? static_cast<Step>(common)
-                               : std::max(slice, first_.interval_steps / slice * slice);
-  if (job_.is_served) options.last_step = max_step;
+  return common <= most_exchanges_in_an_interval * first_.interval_steps
+             ? static_cast<Step>(common)
+             : std::max(slice, first_.interval_steps / slice * slice);
 }
 
 Digest SteeredEngine::connect() {
   job_.check_folder();
   saved_history_.reset();
   mend_scripts_model(communicator_, job_, monitor_.disk_watch());
-  sim::FoundLog log = log_copies_.settle(job_);
+  const std::optional<ScriptPlace> returns = returning_script();
+  const bool is_in_use = director_ && director_->log().is_open();
+  sim::FoundLog log = log_copies_.settle(job_, holds_anywhere(returns.has_value()), is_in_use);
+  unshared_log_ = log;
+  fetch_answers(returns.has_value());
   expect_return(log);
-  if (communicator_.rank() == 0 && (!director_ || taken_back_))
-    director_.emplace(job_, ChangeFile(log_copies_.disk(), log), monitor_.disk_watch());
-  if (director_) director_->connect(taken_back_.has_value());
-  if (!taken_back_) log_copies_.update(director_ ? &director_->log() : nullptr, false);
+  if (communicator_.rank() == 0 && (!is_in_use || returns)) director_.emplace(job_, log_copies_.disk(), log);
+  if (director_) director_->connect(returns);
   model().origin = nullptr;
   agree_on_build();
   balanced_.connect();  // Its digest follows the gains.
   return as_begun(job_.manifest, mix(mix(first_.digest + sim::numerics_version) + job_.manifest.slice_steps));
 }
 
+bool SteeredEngine::holds_anywhere(bool own) {
+  return all_reduce(communicator_, Channel::main, {own ? 1U : 0U}, Reduction::max)[0] != 0;
+}
+
+std::optional<ScriptPlace> SteeredEngine::returning_script() const {
+  if (communicator_.rank() != 0 || !job_.scripts_return || job_.scripts_return->is_over[0]) return {};
+  return job_.scripts_return->place;
+}
+
+void SteeredEngine::fetch_answers(bool script_returns) {
+  const bool has_fetched = answer_copies_.fetch(answers(), log_copies_.saved());
+  const bool has_none = script_returns && job_.scripts_return->asked_entries == 0;
+  if (holds_anywhere(has_none && !has_fetched && FoundAnswers(job_.folder).last.step < log_copies_.saved())) {
+    throw InputError(fmt::format(
+        "{} is lost, damaged or old, and no other machine has a copy, so the script lacks the answers up to "
+        "step {}; put it back, or choose another --out",
+        (job_.folder / answers_name).string(), log_copies_.saved()));
+  }
+  if (holds_anywhere(has_none || (script_returns && has_fetched)))
+    throw Fault(
+        "the first machine has got the run's files from the others; the script now reads them, and goes on");
+}
+
 void SteeredEngine::expect_return(sim::FoundLog& log) {
-  std::vector<std::uint64_t> steps(2);
-  if (communicator_.rank() == 0 && job_.scripts_return && !job_.scripts_return->is_over[0]) {
-    const ScriptPlace script = job_.scripts_return->place;
+  std::vector<std::uint64_t> steps(3);
+  if (const std::optional<ScriptPlace> returns = returning_script()) {
+    const ScriptPlace script = *returns;
     sim::KnownLog known(log.files, log.end);
     while (known.place().entries < job_.scripts_return->asked_entries && known.next()) continue;
     log.end = known.place();
-    steps = {std::min(log.end.goal.passed, script.step) + 1U, log.end.last_step};
+    const Step passed = std::min(log.end.goal.passed, script.step);
+    // Before the script's own step, whose late events it may still lack.
+    const Step before = has_saved_before_return_ ? 0 : std::min(passed, std::max<Step>(script.step, 1) - 1);
+    steps = {passed + 1U, log.end.last_step, before / interval_steps() * interval_steps()};
   }
   steps = all_reduce(communicator_, Channel::main, steps, Reduction::max);
   taken_back_.reset();
   if (steps[0] == 0) return;
   taken_back_ = {static_cast<Step>(steps[0]), static_cast<Step>(steps[1])};
+  before_taken_back_ = static_cast<Step>(steps[2]);
   if (log_copies_.reached() <= taken_back_->last) return;
   throw InputError(
       fmt::format("the run is saved up to step {}, but {} on the first machine is old, and has the script's "
@@ -134,11 +169,39 @@ void SteeredEngine::expect_return(sim::FoundLog& log) {
                   log_copies_.reached(), job_.folder.string(), taken_back_->last));
 }
 
+bool SteeredEngine::leads_to(Step step, const std::function<Totals()>& totals, bool is_saved) {
+  Totals stored = totals();
+  stored.resize(steered_total_count);
+  stored = all_reduce(communicator_, Channel::main, stored, Reduction::sum);
+  const bool counts =
+      director_ && launch::leads_to(director_->log(), job_.manifest.slice_steps, step, stored, is_saved);
+  return holds_anywhere(counts);
+}
+
+void SteeredEngine::share_log() {
+  const std::optional<sim::FoundLog> found = std::exchange(unshared_log_, {});
+  if (!found) return;
+  job_.check_folder();
+  if (director_ && taken_back_) {  // The earlier start's, which its last checkpoint still needs.
+    const ChangeFile whole(log_copies_.disk(), *found, found->files);
+    log_copies_.update(&whole, false);
+    return;
+  }
+  if (director_) director_->open_log();
+  log_copies_.update(director_ ? &director_->log() : nullptr, false);
+}
+
+void SteeredEngine::on_recovered() {
+  share_log();
+  if (taken_back_) welcome_back();
+  answer_copies_.update(answers(), false);
+}
+
 void SteeredEngine::welcome_back() {
   job_.check_folder();
   log_copies_.shorten(director_ ? &director_->log() : nullptr);
   if (director_) {
-    director_->welcome_back(job_.scripts_return->place);
+    director_->welcome_back();
     job_.scripts_return->is_over[0] = true;
   }
   taken_back_.reset();
@@ -172,6 +235,7 @@ void SteeredEngine::go_to_saved(Step step, const ItemReader& totals) {
   go_to(step);
   require_same_changes(communicator_, step, totals,
                        director_ ? std::optional(director_->changes_so_far()) : std::nullopt, job_.folder);
+  lengthen(job_.manifest, step, first_.step_ms);  // for the report, if nothing is left to simulate
   loaded_totals_ = totals.totals();
   loaded_totals_.resize(steered_total_count);
 }
@@ -189,6 +253,7 @@ Replayer& SteeredEngine::learning() const {
 }
 
 void SteeredEngine::go_to(Step step) {
+  share_log();
   step_ = passed_ = step;
   goal_ = {};
   final_step_ = max_step;
@@ -222,7 +287,7 @@ void SteeredEngine::go_to(Step step) {
     model() = edited;  // A copy keeps the addresses that the engine has.
     builds_ = builds;
   };
-  if (all_reduce(communicator_, Channel::main, {builds == builds_ ? 0U : 1U}, Reduction::max)[0] != 0) {
+  if (holds_anywhere(builds != builds_)) {
     balanced_.rebuild(take_it);
   } else if (has_begun_ || step > 0) {
     balanced_.reset();  // which drops what a failed exchange has left
@@ -239,8 +304,7 @@ Order SteeredEngine::next_order() {
 
 /// While the script rests, no ballot takes a signal from another machine to the first.
 void SteeredEngine::share_stop() {
-  const unsigned own = monitor_.user_wants_stop() ? 1 : 0;
-  if (all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0] != 0) monitor_.keep_stopping();
+  if (holds_anywhere(monitor_.user_wants_stop())) monitor_.keep_stopping();
 }
 
 void SteeredEngine::aim_at(const Order& order) {
@@ -356,11 +420,10 @@ void SteeredEngine::wake_if_due() {
 }
 
 Ballot SteeredEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
-  if (taken_back_) welcome_back();
   fired_.clear();
   if (const TimePoint now = std::chrono::steady_clock::now(); director_ && now > next_look_) {
     next_look_ = now + look_period;
-    if (goal_.passed > interval.last && events_after_ < max_step && director_->is_deserted())
+    if (goal_.passed > interval.last && events_after_ < goal_.last && director_->is_deserted())
       monitor_.keep_stopping();
   }
   for (Ballot tally;;) {
@@ -458,16 +521,18 @@ Digest SteeredEngine::history(Step step) const {
   if (saved_history_ && saved_history_->first == step) return saved_history_->second;
   const sim::LogPlace& end = director_.value().log().end();
   require_changes_until(step, job_.folder, job_.manifest, end, job_.is_served);
-  return digest_of_changes_in(job_.folder, step).value_or(0);
+  return sim::digest_of_changes(director_->log().read(), step).value_or(0);
 }
 
 void SteeredEngine::close() {
   secure_log(true);
+  if (taken_back_ && passed_ == before_taken_back_) has_saved_before_return_ = true;
   balanced_.close();
 }
 
 void SteeredEngine::secure_log(bool checks_all) {
   job_.check_folder();
+  if (taken_back_) return;  // A later step is still saved, with all that it needs.
   const auto store = [&](Step last_step) {
     lengthen(job_.manifest, last_step, first_.step_ms);
     if (log_copies_.keeps_one()) store_duration(job_.folder, job_.manifest, log_copies_.disk());
@@ -479,15 +544,17 @@ void SteeredEngine::secure_log(bool checks_all) {
   }
   const sim::LogPlace end = log_copies_.update(director_ ? &director_->log() : nullptr, checks_all);
   if (!director_) store(end.last_step);
+  answer_copies_.update(answers(), checks_all);
 }
 
 Totals SteeredEngine::totals() const {
   Totals totals = balanced_.totals();
   std::ranges::transform(totals, earlier_totals_, totals.begin(), std::plus());
-  // These two are not sums over time, so each rank takes back what it has loaded.
+  // These are not sums over time, so each rank takes back what it has loaded.
   totals.resize(steered_total_count);
   totals[total_step] = (director_ ? passed_ : 0) - loaded_totals_.at(total_step);
   totals[total_changes] = (director_ ? director_->changes_so_far() : 0) - loaded_totals_.at(total_changes);
+  totals[total_released] = (director_ && goal_.is_release() ? 1 : 0) - loaded_totals_.at(total_released);
   return totals;
 }
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "launch/rank/balanced_engine.hpp"
+#include "launch/serving/answer_copies.hpp"
 #include "launch/serving/director.hpp"
 #include "launch/serving/log_copies.hpp"
 #include "launch/serving/outbound.hpp"
@@ -41,6 +42,9 @@ class SteeredEngine final : public Simulation, private Replayer {
   Digest history(Step step) const override;
   std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
   std::optional<Interval> taken_back() const override { return taken_back_; }
+  Step step_before_taken_back() const override { return before_taken_back_; }
+  bool leads_to(Step step, const std::function<Totals()>& totals, bool is_saved) override;
+  void on_recovered() override;
   Step last_step() const override { return final_step_; }
   /// Also if nothing learns yet.
   Replayer* replayer() override { return this; }
@@ -67,8 +71,18 @@ class SteeredEngine final : public Simulation, private Replayer {
   sim::Model& model() { return job_.model; }
   sim::Engine& engine() { return balanced_.engine(); }
 
+  const AnswerFile* answers() const { return director_ ? director_->answers() : nullptr; }
+  Step interval_steps() const;
+  /// Collective.
+  bool holds_anywhere(bool own);
+  /// On the first rank, until welcome_back().
+  std::optional<ScriptPlace> returning_script() const;
+  /// A script that returns must read any that its machine has lacked, so this start then ends with a Fault.
+  void fetch_answers(bool script_returns);
   /// If the script has been started again: notes the steps that the end of its earlier start has decided.
   void expect_return(sim::FoundLog& log);
+  /// Gives all machines the log that connect() has found. Only now has the witness accepted its history.
+  void share_log();
   /// Once the recovery has given those up. Until then the folders hold the earlier start's run, whole.
   void welcome_back();
 
@@ -115,10 +129,14 @@ class SteeredEngine final : public Simulation, private Replayer {
   std::optional<Director> director_;  // on the first rank
   Outbound outbound_;
   LogCopies log_copies_;
+  AnswerCopies answer_copies_;
 
+  std::optional<sim::FoundLog> unshared_log_;
   std::optional<Interval> taken_back_;  // until welcome_back()
-  Step step_ = 0;                       // of the neurons
-  Step passed_ = 0;                     // of the synapses
+  Step before_taken_back_ = 0;
+  bool has_saved_before_return_ = false;  // Once is enough, even if that checkpoint is then lost.
+  Step step_ = 0;                         // of the neurons
+  Step passed_ = 0;                       // of the synapses
   std::vector<Spike> held_;
   std::vector<Spike> fired_;  // in this interval
   sim::Advance goal_;

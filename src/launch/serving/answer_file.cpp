@@ -1,99 +1,109 @@
 #include "launch/serving/answer_file.hpp"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include "launch/folder/files/own_names.hpp"
 #include "launch/serving/packed_events.hpp"
-#include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
 namespace {
-
-void require_done(bool is_done, const char* verb, const Path& file) {
-  if (!is_done) throw DiskError(fmt::format("cannot {} {}: {}", verb, file.string(), errno_text()));
-}
 
 bool has_reached(ScriptPlace script, ScriptPlace other) {
   return other.entries <= script.entries && other.step <= script.step;
 }
 
-}  // namespace
-
-AnswerReader::AnswerReader(const Path& folder) : reader_(folder / answers_name) {}
-
-std::optional<Answer> AnswerReader::next() {
-  const std::optional<sim::LogEntry> entry = reader_.next();
-  if (!entry) return {};
-  ByteReader in(entry->body);
+/// With its events still packed.
+std::pair<Answer, ByteReader> head_of(const sim::LogEntry& entry) {
+  ByteReader in(entry.body);
   Answer answer{{in.get<std::uint64_t>(), in.get<Step>()},
                 in.get<Verb>(),
-                static_cast<Reply>(entry->kind),
+                static_cast<Reply>(entry.kind),
                 in.array<std::byte>()};
+  return {std::move(answer), in};
+}
+
+struct Reach {
+  sim::LogPlace end;
+  ScriptPlace last;
+  sim::LogPlace events_end;
+};
+
+Reach reach_of(const Path& file, ScriptPlace script) {
+  Reach reach;
+  sim::LogReader reader(file);
+  while (const std::optional<sim::LogEntry> entry = reader.next()) {
+    const auto [answer, rest] = head_of(*entry);
+    const bool has_events = answer.kind == Reply::events;
+    const ScriptPlace after{answer.place.entries, has_events ? last_step_of_packed(rest) : answer.place.step};
+    if (answer.place.step != reach.last.step || !has_reached(script, after)) break;
+    reach = {reader.place(), after, has_events ? reader.place() : reach.events_end};
+  }
+  return reach;
+}
+
+}  // namespace
+
+Answer Answer::from(const sim::LogEntry& entry) {
+  auto [answer, in] = head_of(entry);
   answer.body = answer.kind == Reply::events ? unpack_events(in) : Bytes(in.rest().begin(), in.rest().end());
-  if (answer.place.step != step_) return {};
-  step_ = answer.step();
   return answer;
 }
 
-AnswerFile::AnswerFile(Path folder, Digest model, DiskWatch& disk_watch)
-    : folder_(std::move(folder)), path_(folder_ / answers_name), model_(model), disk_watch_(disk_watch) {}
+sim::LogEntry Answer::entry() const {
+  sim::LogEntry entry{static_cast<sim::EntryKind>(kind), {}};
+  ByteWriter out(entry.body);
+  out.put(place.entries);
+  out.put(place.step);
+  out.put(verb);
+  out.array(question);
+  kind == Reply::events ? pack_events(body, out) : out.raw(body);
+  return entry;
+}
+
+FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script) {
+  std::exception_ptr failure;
+  for (const char* name : answers_names) {
+    Reach reach;
+    try {
+      reach = reach_of(folder / name, script);
+    } catch (const ReadFailure&) {
+      failure = std::current_exception();
+    }
+    // A copy may have the same events in more pieces, but never the answers after them.
+    const std::uint64_t entries = name == std::string_view(copied_answers_name) ? 0 : reach.end.entries;
+    const bool is_better = std::pair(reach.last.step, entries) > std::pair(last.step, log.end.entries);
+    log.files.insert(is_better ? log.files.begin() : log.files.end(), folder / name);
+    if (is_better) std::tie(log.end, last, events_end) = std::tie(reach.end, reach.last, reach.events_end);
+  }
+  if (failure && log.end.entries == 0) std::rethrow_exception(failure);
+}
+
+void remove_answer_drafts(Disk& disk, const Path& folder) {
+  for (const std::string& name : disk.list(folder)) {
+    if (final_name(name) != name && std::ranges::count(answers_names, final_name(name)) > 0)
+      disk.remove(folder / name);
+  }
+}
 
 void AnswerFile::cut_at(ScriptPlace script) {
-  if (end_.bytes > 0 && has_reached(script, last_)) return;
-  end_ = {};
-  last_ = {};
-  AnswerReader reader = disk_watch_.during("open", path_, [&] { return AnswerReader(folder_); });
-  sim::LogPlace end;
-  while (const auto answer = disk_watch_.during("read", path_, [&] { return reader.next(); })) {
-    if (!has_reached(script, {answer->place.entries, answer->step()})) break;
-    end = reader.place();
-    last_ = {answer->place.entries, answer->step()};
-  }
-  disk_watch_.during("write", path_, [&] {
-    file_ = open_or_create(path_);
-    const bool is_longer = lseek(file_.get(), 0, SEEK_END) > static_cast<off_t>(end.bytes);
-    require_done(ftruncate(file_.get(), static_cast<off_t>(end.bytes)) == 0, "shorten", path_);
-    // After a power loss, a dropped answer must not pass for that to the log's next entry.
-    if (is_longer) sync();
-  });
-  if (end.bytes == 0) write(end.begin(model_));
-  end_ = end;
+  if (file_ && has_reached(script, last_)) return;
+  file_.reset();
+  FoundAnswers found(folder_, script);
+  if (found.log.end.entries == 0) found.log.end.begin(model_);
+  remove_answer_drafts(disk_, folder_);
+  ChangeFile file(disk_, found.log, {folder_ / answers_name, folder_ / spare_answers_name});
+  file.renew();
+  file_.emplace(std::move(file));
+  last_ = found.last;
+  events_end_ = found.events_end;
 }
 
 void AnswerFile::add(const Answer& answer) {
-  sim::LogEntry entry{static_cast<sim::EntryKind>(answer.kind), {}};
-  ByteWriter out(entry.body);
-  out.put(answer.place.entries);
-  out.put(answer.place.step);
-  out.put(answer.verb);
-  out.array(answer.question);
-  answer.kind == Reply::events ? pack_events(answer.body, out) : out.raw(answer.body);
-  sim::LogPlace after = end_;
-  write(after.add(entry));
-  end_ = after;
+  file_.value().append(answer.entry());
   last_ = {answer.place.entries, answer.step()};
+  if (answer.kind == Reply::events) events_end_ = file_->end();
 }
 
-void AnswerFile::write(ByteView bytes) {
-  disk_watch_.during("write", path_, [&] {
-    for (std::size_t done = 0; done < bytes.size();) {
-      const ssize_t size =
-          pwrite(file_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(end_.bytes + done));
-      require_done(size >= 0, "write", path_);
-      done += size;
-    }
-  });
-  disk_watch_.written_bytes += bytes.size();
-}
-
-void AnswerFile::sync() {
-  if (!file_) return;
-  disk_watch_.during("sync", path_, [&] {
-    require_done(fsync(file_.get()) == 0, "sync", path_);
-    if (!has_lasting_name_) make_system_disk()->sync_folder(folder_);
-    has_lasting_name_ = true;
-  });
+void AnswerFile::secure(bool checks_all) {
+  if (file_) file_->secure(checks_all);
 }
 
 }  // namespace spikemux::launch

@@ -1,13 +1,12 @@
 // DIR/answers.log: all that a kept run has told its script, so that the script can be started again.
 //
-// The first rank writes each answer before it sends it, and syncs the file before each checkpoint. So the
-// file reaches at least as far as any saved step. See journal/scripts-that-go-on.md.
+// The first rank writes each answer to that file and its spare before it sends it, and syncs both before each
+// checkpoint. So they reach at least as far as any saved step. See journal/scripts-that-go-on.md.
 #pragma once
 
+#include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/script_place.hpp"
-#include "launch/folder/guards/disk_watch.hpp"
 #include "launch/serving/client.hpp"
-#include "simulator/changes/change_log.hpp"
 
 namespace spikemux::launch {
 
@@ -19,46 +18,61 @@ struct Answer {
   Bytes question = {};
   Bytes body = {};
 
+  static Answer from(const sim::LogEntry& entry);
+  sim::LogEntry entry() const;
+
   /// Up to which the script has events after it.
   Step step() const { return kind == Reply::events ? ByteReader(body).get<Step>() : place.step; }
   bool is_of_advance() const { return verb == Verb::advance; }
 };
 
-/// It stops where the file is cut off or damaged, or lacks events.
-class AnswerReader {
- public:
-  explicit AnswerReader(const Path& folder);
+/// A script that has had all answers.
+inline constexpr ScriptPlace after_all_answers{UINT64_MAX, max_step};
 
-  std::optional<Answer> next();
-  /// After the last answer that was read.
-  const sim::LogPlace& place() const { return reader_.place(); }
+/// Of a folder's files of answers, the one whose events reach furthest. A file counts up to where it is cut
+/// off or damaged, or lacks events.
+struct FoundAnswers {
+  /// It leaves out those that the `script` has not got. Throws ReadFailure only if no file has any.
+  explicit FoundAnswers(const Path& folder, ScriptPlace script = after_all_answers);
 
- private:
-  sim::LogReader reader_;
-  Step step_ = 0;
+  sim::KnownLog read() const { return {log.files, log.end}; }
+
+  sim::FoundLog log;
+  ScriptPlace last;  ///< Of the last answer, with its events.
+  /// After the last events. Later answers belong to changes that a later job may take back, so no copy has
+  /// them.
+  sim::LogPlace events_end;
 };
+
+/// Those that a killed process has left.
+void remove_answer_drafts(Disk& disk, const Path& folder);
 
 class AnswerFile {
  public:
-  AnswerFile(Path folder, Digest model, DiskWatch& disk_watch);
+  /// It keeps the reference, and writes nothing before cut_at().
+  AnswerFile(Disk& disk, Path folder, Digest model)
+      : disk_(disk), folder_(std::move(folder)), model_(model) {}
 
   /// Before the first answer of an epoch. Drops those that the script has not got, since they will come
   /// again.
   void cut_at(ScriptPlace script);
   void add(const Answer& answer);
-  void sync();
+  /// See ChangeFile::secure().
+  void secure(bool checks_all);
+
+  bool is_open() const { return file_.has_value(); }
+  /// Up to which it has the events.
+  Step step() const { return last_.step; }
+  /// See FoundAnswers.
+  const sim::LogPlace& events_end() const { return events_end_; }
 
  private:
-  void write(ByteView bytes);
-
+  Disk& disk_;
   Path folder_;
-  Path path_;
   Digest model_;
-  DiskWatch& disk_watch_;
-  Descriptor file_;
-  bool has_lasting_name_ = false;
-  sim::LogPlace end_;
-  ScriptPlace last_;  // of the last answer, with its events
+  std::optional<ChangeFile> file_;
+  ScriptPlace last_;
+  sim::LogPlace events_end_;
 };
 
 }  // namespace spikemux::launch

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 
 namespace spikemux::launch {
@@ -10,16 +11,18 @@ namespace {
 /// So often, idle ranks meet. That shows them a lost rank, and that the first still advances.
 constexpr std::chrono::milliseconds idle_period(100);
 
+std::vector<Path> logs_in(const Path& copy) { return {copy / sim::change_log_name, sim::spare_log_in(copy)}; }
+
 }  // namespace
 
-Director::Director(const Job& job, ChangeFile file, DiskWatch& disk_watch)
+Director::Director(const Job& job, Disk& disk, const sim::FoundLog& log)
     : folder_(job.folder),
-      file_(std::move(file)),
+      file_(disk, log, logs_in(model_folder(job.folder))),
       slice_steps_(job.manifest.slice_steps),
       first_goal_(job.model.last_step) {
   if (job.is_served) {
     client_.emplace();
-    if (!job.is_temporary) answers_.emplace(folder_, job.manifest.model, disk_watch);
+    if (!job.is_temporary) answers_.emplace(disk, folder_, job.manifest.model);
   } else if (first_goal_ < file_.end().last_step) {
     throw InputError(fmt::format(
         "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
@@ -33,13 +36,11 @@ void Director::require_last_changes() const {
   if (first_goal_ > file_.end().last_step) require_parting_edit(folder_, file_.read(), file_.end().last_step);
 }
 
-void Director::connect(bool returns) {
+void Director::connect(std::optional<ScriptPlace> returns) {
   waiting_.reset();
-  has_parted_ = false;
-  is_returning_ = returns;
-  // A script may die before its first request, and must still find its run.
-  if (!returns && answers_ && file_.end().entries == 0) answers_->cut_at({0, max_step});
-  if (!returns) open_log();
+  has_parted_ = client_ && file_.end().goal.is_release();
+  is_returning_ = returns.has_value();
+  script_ = returns.value_or(ScriptPlace());
   if (client_) client_->connect();
 }
 
@@ -48,9 +49,9 @@ void Director::open_log() {
   if (client_ && file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
 }
 
-void Director::welcome_back(ScriptPlace script) {
-  answers_.value().cut_at(script);
-  if (waiting_ && !has_parted_ && waiting_->verb == Verb::advance) answers_->add({script});
+void Director::welcome_back() {
+  answers_.value().cut_at(script_);
+  if (waiting_ && !has_parted_ && waiting_->verb == Verb::advance) answers_->add({script_});
   open_log();
   const sim::LogPlace place = replay_.value().place();
   replay_.emplace(file_.read(place));
@@ -63,10 +64,22 @@ void Director::receive() {
   script_ = {waiting_->number, waiting_->events_after};
   if (!answers_ || is_returning_) return;
   answers_->cut_at(script_);
+  if (answers_->step() < script_.step)
+    throw Fault("answers.log and its spare were both damaged while the run went on; run the script again");
   if (waiting_->verb == Verb::advance) answers_->add({script_});
 }
 
-void Director::rewind() { changes_ = replay_.emplace(file_.read()).place().chain; }
+Step Director::events_after() {
+  if (is_returning_ || (waiting_ && !has_parted_)) return script_.step;
+  if (!answers_) return max_step;
+  answers_->cut_at(after_all_answers);
+  return answers_->step();
+}
+
+void Director::rewind() {
+  changes_ = replay_.emplace(file_.read()).place().chain;
+  has_released_ = false;
+}
 
 void Director::release() {
   if (!file_.end().goal.is_release()) file_.append(sim::Advance::release().entry());
@@ -90,7 +103,8 @@ Order Director::next(bool stops) {
   }
   if (std::optional<sim::LogEntry> entry = replay_ ? replay_->next() : std::nullopt) {
     if (entry->kind != sim::EntryKind::advance) changes_ = replay_.value().place().chain;
-    return {static_cast<Verb>(entry->kind), waiting_ ? waiting_->events_after : max_step, 0,
+    has_released_ = replay_.value().place().goal.is_release();
+    return {static_cast<Verb>(entry->kind), has_released_ ? max_step : events_after(), 0,
             std::move(entry->body)};
   }
   replay_.reset();
@@ -100,8 +114,8 @@ Order Director::next(bool stops) {
     require_last_changes();
     release();
   }
-  if (file_.end().goal.is_release())
-    return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
+  has_released_ = file_.end().goal.is_release();
+  if (has_released_) return {Verb::advance, max_step, 0, sim::Advance::release().entry().body};
   return take(std::exchange(waiting_, {}).value());
 }
 
@@ -139,10 +153,12 @@ void Director::accept() {
 }
 
 void Director::answer(Reply kind, ByteView body) {
-  if (answers_ && !has_parted_) {
+  const bool has_events = kind == Reply::events;
+  if (answers_ && !has_released_ && (has_events || !has_parted_)) {
+    // Without a script, events come only from the log's advance that is being replayed.
+    if (has_parted_) script_ = {replay_.value().place().entries - 1, answers_->step()};
     Answer stored{script_, Verb::advance, kind, {}, {body.begin(), body.end()}};
-    if (kind != Reply::events)
-      std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
+    if (!has_events) std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
     answers_->add(stored);
     script_.step = stored.step();
   }
@@ -155,7 +171,7 @@ void Director::send(Reply kind, ByteView body) {
 
 void Director::secure(bool checks_all) {
   file_.secure(checks_all);
-  if (answers_) answers_->sync();
+  if (answers_) answers_->secure(checks_all);
 }
 
 bool Director::refuse(const std::string& why) {

@@ -11,12 +11,14 @@ namespace spikemux::launch {
 class Director {
  public:
   /// Unless the job is served, only the parting edit can follow the changes in the log.
-  Director(const Job& job, ChangeFile file, DiskWatch& disk_watch);
+  Director(const Job& job, Disk& disk, const sim::FoundLog& log);
 
-  /// In every epoch. If the script `returns`, nothing is written before welcome_back().
-  void connect(bool returns);
-  /// Makes the log and the answers end where the returning script is.
-  void welcome_back(ScriptPlace script);
+  /// In every epoch. It writes nothing.
+  void connect(std::optional<ScriptPlace> returns);
+  /// Before the epoch's first order, unless the script `returns`.
+  void open_log();
+  /// If it does: makes the log and the answers end at its place.
+  void welcome_back();
   /// Goes back to the log's first entry.
   void rewind();
   /// As sim::digest_of_changes(), of the orders given since rewind() and accepted.
@@ -29,7 +31,7 @@ class Director {
   void accept();
   /// False if the order is in the log, so that no script is there to hear of it.
   bool refuse(const std::string& why);
-  /// A kept run also stores it, unless the log tells it.
+  /// A kept run also stores it, whether or not the script is still there, unless the log tells it.
   void answer(Reply kind, ByteView body);
 
   /// Before a checkpoint. See ChangeFile::secure().
@@ -37,11 +39,14 @@ class Director {
 
   bool is_deserted() const { return client_ && client_->is_gone(); }
   const ChangeFile& log() const { return file_; }
+  /// Null unless the script keeps the run.
+  const AnswerFile* answers() const { return answers_ ? &*answers_ : nullptr; }
 
  private:
   sim::Advance advance_to(Step last) const { return {last, (last - 1) / slice_steps_ * slice_steps_}; }
-  void open_log();
   void receive();
+  /// Up to which nobody needs the events of a replay.
+  Step events_after();
   void send(Reply kind, ByteView body);
   void release();
   void require_last_changes() const;
@@ -61,6 +66,7 @@ class Director {
   std::optional<Order> open_;     // from the script, and not yet accepted
   bool has_parted_ = false;       // so no order is a request of the script
   bool is_returning_ = false;
+  bool has_released_ = false;  // so the events that follow are not those of the script's next call
 };
 
 }  // namespace spikemux::launch

@@ -55,20 +55,11 @@ std::uint64_t LogCopies::highest(std::uint64_t own) {
   return all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0];
 }
 
-sim::LogPlace LogCopies::place_of(Rank source, const sim::LogPlace& own) {
-  sim::LogPlace place = communicator_.rank() == source ? own : sim::LogPlace();
-  const auto words = all_reduce(communicator_, Channel::main,
-                                {place.model, place.entries, place.bytes, place.chain, place.goal.last,
-                                 place.goal.passed, place.last_step},
-                                Reduction::max);
-  const auto step = [&](std::size_t nth) { return static_cast<Step>(words[nth]); };
-  return {words[0], words[1], words[2], words[3], {step(4), step(5)}, step(6)};
-}
-
-sim::FoundLog LogCopies::settle(const Job& job) {
+sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_use) {
   const Manifest& manifest = job.manifest;
   const Rank rank = communicator_.rank();
   copied_ = {};
+  fetched_.reset();
   sim::FoundLog own;
   StoredSteps stored;
   if (keeps_) {
@@ -80,17 +71,20 @@ sim::FoundLog LogCopies::settle(const Job& job) {
   }
   const auto most =
       all_reduce(communicator_, Channel::main,
-                 {std::max(stored.saved, stored.recorded), own.end.last_step, stored.epoch}, Reduction::max);
+                 {std::max(stored.saved, stored.recorded), own.end.last_step, stored.epoch, stored.saved},
+                 Reduction::max);
+  saved_ = static_cast<Step>(most[3]);
   reached_ = static_cast<Step>(most[0]);
-  if (const Step last = own.end.last_step; std::max(stored.saved, stored.recorded) <= last &&
-                                           last < std::min(most[0], most[1]) && stored.epoch < most[2])
+  const Step last = own.end.last_step;
+  const bool is_taken_back = last < std::min(most[0], most[1]) || (script_returns && rank != 0);
+  if (is_taken_back && std::max(stored.saved, stored.recorded) <= last && stored.epoch < most[2])
     own.end = after_last_simulate(own);
   const std::uint64_t longest = highest(own.end.bytes);
   own.require_no_more_than(longest);
   const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
-  sim::LogPlace end = place_of(source, own.end);
+  sim::LogPlace end = place_of(communicator_, source, own.end);
   refuse_parted_logs(source, own);
-  require_changes_until(reached_, folder_, manifest, end, job.is_served);
+  require_changes_until(reached_, folder_, manifest, end, job.is_served && !script_returns);
   if (manifest.script_end && end.entries < manifest.script_end->entries) {
     throw InputError(fmt::format(
         "{} has lost some of the script's changes up to step {} since the run was resumed; put it back, or "
@@ -99,13 +93,17 @@ sim::FoundLog LogCopies::settle(const Job& job) {
   }
   if (!job.is_served) fetch_parting_edit(end.last_step);
   if (source != 0) {
-    std::optional<LogDraft> draft;
-    if (rank == 0) draft.emplace(*disk_, own.files.front());
+    if (rank == 0) fetched_.emplace(*disk_, own.files.front());
     pass_on(rank == source ? std::optional(sim::KnownLog(own.files, end)) : std::nullopt, 0, end.bytes,
             [&](std::uint64_t, ByteView bytes) {
-              if (draft) draft->write(bytes);
+              if (fetched_) fetched_->write(bytes);
             });
-    if (draft) draft->install();
+  }
+  if (fetched_ && (script_returns || is_in_use)) {  // The script vouches for the history.
+    fetched_->install();
+    copy_log(*disk_, {own.files, end}, own.files.back());
+  } else if (fetched_) {
+    own.files = {fetched_->path()};
   }
   if (end.entries == 0) end.begin(manifest.model);
   own.end = end;
@@ -172,7 +170,7 @@ LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) c
 }
 
 void LogCopies::shorten(const ChangeFile* log) {
-  const sim::LogPlace end = place_of(0, log != nullptr ? log->end() : sim::LogPlace());
+  const sim::LogPlace end = place_of(communicator_, 0, log != nullptr ? log->end() : sim::LogPlace());
   if (communicator_.machines().count() == 1) return;
   // The script has left its own, and others may share its folder.
   const std::optional<Bytes> edit = log != nullptr ? read_parting_edit(folder_, end.last_step) : std::nullopt;
@@ -192,7 +190,8 @@ void LogCopies::shorten(const ChangeFile* log) {
 }
 
 sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
-  const sim::LogPlace end = place_of(0, log != nullptr ? log->end() : sim::LogPlace());
+  const sim::LogPlace end = place_of(communicator_, 0, log != nullptr ? log->end() : sim::LogPlace());
+  fetched_.reset();
   if (communicator_.machines().count() == 1) return end;
   if (end.goal.is_release() && !copied_.goal.is_release()) note_lost_parting_edit(log, end);
   const Lack lack = disk_watch_.during("read", file_, [&] { return own_lack(end, checks_all); });

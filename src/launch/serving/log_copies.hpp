@@ -14,14 +14,18 @@ class LogCopies {
   LogCopies(Communicator& communicator, const Path& folder, const std::function<void()>& check_folder,
             DiskWatch& disk_watch);
 
-  /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there.
-  /// Before it writes, it throws InputError if a machine's own is not the beginning of that, or if a machine
-  /// has stored steps that it does not reach. Unless the script is there, the first rank also gets the
-  /// parting edit. If the script has saved later steps without a machine, that one's copy counts only up to
-  /// its last Simulate, since a script that goes on in a later job takes back the rest.
-  sim::FoundLog settle(const Job& job);
+  /// In every epoch, before the log is used: gives the first rank the longest one, and returns it there. It
+  /// may be another history's, so it stays a draft until update(), unless the script returns or the first
+  /// rank's own `is_in_use`. It throws InputError if a machine's own is not the beginning of that, or if a
+  /// machine has stored steps that it does not reach. Unless the script is there, the first rank also gets
+  /// the parting edit.
+  ///
+  /// A script that goes on in a later job takes back all that follows its last Simulate. So the copy of a
+  /// machine that has missed such a job counts only up to there.
+  sim::FoundLog settle(const Job& job, bool script_returns, bool is_in_use);
   /// The last step that any machine had saved or recorded at settle().
   Step reached() const { return reached_; }
+  Step saved() const { return saved_; }
   /// Makes every copy but the first rank's end where its `log` does, and drops their parting edit.
   void shorten(const ChangeFile* log);
   /// Makes every copy hold the first rank's `log`, which is null elsewhere, and syncs it. With `checks_all`,
@@ -35,7 +39,6 @@ class LogCopies {
   enum Lack : std::uint64_t { nothing, new_entries, everything };
 
   std::uint64_t highest(std::uint64_t own);
-  sim::LogPlace place_of(Rank source, const sim::LogPlace& own);
   void refuse_parted_logs(Rank source, const sim::FoundLog& own);
   void fetch_parting_edit(Step step);
   /// Before the log's `end` is copied, so that no copy passes for a whole one.
@@ -51,7 +54,9 @@ class LogCopies {
   bool keeps_;
   Path folder_;
   Path file_;
+  std::optional<LogDraft> fetched_;
   Step reached_ = 0;
+  Step saved_ = 0;
   sim::LogPlace copied_;  // in this epoch
   std::optional<std::uint64_t> inode_at_start_;
 };

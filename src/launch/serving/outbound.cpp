@@ -29,6 +29,16 @@ Bytes broadcast(Communicator& communicator, Bytes own) {
                                  [](Bytes& total, ByteView part) { ByteWriter(total).raw(part); });
 }
 
+sim::LogPlace place_of(Communicator& communicator, Rank source, const sim::LogPlace& own) {
+  sim::LogPlace place = communicator.rank() == source ? own : sim::LogPlace();
+  const auto words = all_reduce(communicator, Channel::main,
+                                {place.model, place.entries, place.bytes, place.chain, place.goal.last,
+                                 place.goal.passed, place.last_step},
+                                Reduction::max);
+  const auto step = [&](std::size_t nth) { return static_cast<Step>(words[nth]); };
+  return {words[0], words[1], words[2], words[3], {step(4), step(5)}, step(6)};
+}
+
 Order share(Communicator& communicator, Order own) {
   if (communicator.size() == 1) return own;
   Bytes bytes;

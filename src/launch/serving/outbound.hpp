@@ -3,12 +3,15 @@
 
 #include "launch/serving/client.hpp"
 #include "launch/serving/spike_summaries.hpp"
+#include "simulator/changes/change_log.hpp"
 #include "simulator/engine/engine.hpp"
 
 namespace spikemux::launch {
 
 /// Collective. All ranks but one must give nothing.
 Bytes broadcast(Communicator& communicator, Bytes own);
+/// Collective. Gives the `source`'s.
+sim::LogPlace place_of(Communicator& communicator, Rank source, const sim::LogPlace& own);
 /// Collective. Gives the first rank's order.
 Order share(Communicator& communicator, Order own);
 

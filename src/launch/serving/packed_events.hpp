@@ -3,6 +3,7 @@
 #pragma once
 
 #include "spikemux/bytes.hpp"
+#include "spikemux/types.hpp"
 
 namespace spikemux::launch {
 
@@ -10,5 +11,6 @@ namespace spikemux::launch {
 void pack_events(ByteView events, ByteWriter& out);
 /// Spikes and summaries come back by step and neuron. Their order differs between layouts anyway.
 Bytes unpack_events(ByteReader in);
+inline Step last_step_of_packed(ByteReader in) { return static_cast<Step>(in.varint()); }
 
 }  // namespace spikemux::launch

@@ -22,7 +22,7 @@
 namespace spikemux::launch {
 namespace {
 
-enum class Part : std::uint32_t { head, change, question, reply, end };
+enum class Part : std::uint32_t { head, change, question, reply, end, lack };
 
 /// Gathers small parts, since a closed loop has several for each turn.
 class Output {
@@ -36,7 +36,7 @@ class Output {
     out.put(static_cast<std::uint32_t>(code));
     out.put<std::uint64_t>(body.size());
     out.raw(body);
-    if (part == Part::head || part == Part::end || bytes_.size() > 1 << 16) flush();
+    if (part == Part::head || part >= Part::end || bytes_.size() > 1 << 16) flush();
   }
 
  private:
@@ -63,13 +63,12 @@ void await_end(const Request& request) {
   }
 }
 
-Manifest usable_manifest(const Path& folder, Step reached) {
+Manifest usable_manifest(const Path& folder) {
   const std::optional<Manifest> stored = read_manifest(folder);
   const auto refuse = [&](std::string_view why) {
     throw InputError(fmt::format("{} already holds a run{}; choose another --out", folder.string(), why));
   };
   if (!stored || !stored->has_changes() || stored->reference) refuse("");
-  if (reached > 0 && !is_there(folder / answers_name)) refuse(", which lacks the answers to its script");
   if (stored->script_end) refuse(", which `spikemux resume` has taken on without its script");
   Manifest judged = conversion::judged(folder, stored.value());
   refuse_earlier_results(folder, judged);
@@ -104,24 +103,40 @@ class Changes {
 
 /// Up to the end of either file. After a power loss, each may be ahead of the other.
 template <class OnChange, class OnAnswer>
-void follow(const Path& folder, Changes changes, const OnChange& on_change, const OnAnswer& on_answer) {
-  AnswerReader answers(folder);
-  std::optional<Answer> answer = answers.next();
+void follow(sim::KnownLog answers, Changes changes, const OnChange& on_change, const OnAnswer& on_answer) {
+  const auto next = [&] {
+    const std::optional<sim::LogEntry> entry = answers.next();
+    return entry ? std::optional(Answer::from(*entry)) : std::nullopt;
+  };
+  std::optional<Answer> answer = next();
   for (Step step = 0; step == changes.goal();) {
     const std::uint64_t number = changes.count();
     const auto is_due = [&] { return answer && answer->place.entries == number; };
     // The script may have repeated an advance, but no question follows one.
-    for (; is_due() && !answer->is_of_advance(); answer = answers.next()) on_answer(*answer);
+    for (; is_due() && !answer->is_of_advance(); answer = next()) on_answer(*answer);
     const std::optional<sim::LogEntry> entry = changes.next();
     if (!entry) return;
     const bool is_advance = entry->kind == sim::EntryKind::advance;
     if (is_advance && number > 0 && !is_due()) return;  // The questions before it may be lost.
     on_change(*entry, changes);
-    for (; is_due(); answer = answers.next()) {
+    for (; is_due(); answer = next()) {
       step = answer->step();
       if (answer->kind == Reply::events) on_answer(*answer);
     }
   }
+}
+
+/// Empty if the folder has all changes and answers up to the step that it has `reached`.
+std::string describe_lack(const Path& folder, const Manifest& held, Step reached, Step answered) try {
+  require_changes_until(reached, folder, held);
+  if (reached <= answered) return {};
+  return fmt::format(
+      "{} and its spare are missing, damaged or old, so the script lacks the answers after step {}; put one "
+      "back, "
+      "or choose another --out",
+      (folder / answers_name).string(), answered);
+} catch (const InputError& error) {
+  return error.what();
 }
 
 }  // namespace
@@ -132,13 +147,12 @@ void recollect(const Request& request, int output) {
   await_end(request);
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
   const Step reached = std::max(stored.saved, stored.recorded);
-  const Manifest held = usable_manifest(folder, reached);
+  const Manifest held = usable_manifest(folder);
   const Manifest wanted{.model = model.digest,
                         .names = sim::names_digest(*request.model_file, {}),
                         .slice_steps = request.slice_steps};
   const bool is_same = other_identity(wanted, held).empty() && wanted.slice_steps == held.slice_steps;
-  if (is_same) require_changes_until(reached, folder, held);
-
+  const FoundAnswers answers(folder);
   const sim::FoundLog log(model_folder(folder));
   const auto first_goal =
       static_cast<Step>(std::llround(settings_from(held.options).duration_ms.value_or(0) / model.step_ms));
@@ -148,20 +162,16 @@ void recollect(const Request& request, int output) {
     if (changes.goal() != last_goal) simulated_entries = changes.count();
     last_goal = changes.goal();
   };
-  follow(folder, {log, first_goal}, note_advance, [](const Answer&) {});
-  if (is_same && reached > last_goal) {
-    throw InputError(
-        fmt::format("{} is damaged or old, so the script cannot get its answers after step {}; put it back, "
-                    "or choose another --out",
-                    (folder / answers_name).string(), last_goal));
-  }
+  follow(answers.read(), {log, first_goal}, note_advance, [](const Answer&) {});
+  const std::string lack = is_same ? describe_lack(folder, held, reached, last_goal) : "";
 
   Output out(output);
   const std::array<std::uint64_t, 4> head{is_same ? 1U : 0U, held.run, simulated_entries,
                                           read_run_status(folder).state == State::finished ? 1U : 0U};
   out.put(Part::head, 0, bytes_of(head));
+  if (!lack.empty()) return out.put(Part::lack, 0, text_bytes(lack));
   follow(
-      folder, {log, first_goal},
+      answers.read(), {log, first_goal},
       [&](const sim::LogEntry& entry, const Changes&) { out.put(Part::change, entry.kind, entry.body); },
       [&](const Answer& answer) {
         if (!answer.is_of_advance()) out.put(Part::question, answer.verb, answer.question);

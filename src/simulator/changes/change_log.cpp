@@ -16,6 +16,17 @@ std::uint64_t largest_size_of(const Path& file) try {
   return UINT64_MAX;
 }
 
+template <class Reader>
+std::optional<Digest> digest_from(Reader& reader, Step step) {
+  Digest digest = reader.place().chain;
+  while (reader.place().goal.passed < step) {
+    const std::optional<LogEntry> entry = reader.next();
+    if (!entry) return {};
+    if (entry->kind != EntryKind::advance) digest = reader.place().chain;
+  }
+  return digest;
+}
+
 }  // namespace
 
 Bytes LogPlace::begin(Digest its_model) {
@@ -131,14 +142,10 @@ LogPlace end_of_log(const Path& file, const LogPlace& from) {
 
 std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step) {
   LogReader reader(file);
-  Digest digest = reader.place().chain;
-  while (reader.place().goal.passed < step) {
-    const std::optional<LogEntry> entry = reader.next();
-    if (!entry) return {};
-    if (entry->kind != EntryKind::advance) digest = reader.place().chain;
-  }
-  return digest;
+  return digest_from(reader, step);
 }
+
+std::optional<Digest> digest_of_changes(KnownLog log, Step step) { return digest_from(log, step); }
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy) {
   return copy / change_log_name += ".spare";

@@ -90,6 +90,7 @@ class KnownLog {
 LogPlace end_of_log(const Path& file, const LogPlace& from = {});
 /// Of the changes that the state saved after `step` includes, with their times. Empty if the log ends before.
 std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step);
+std::optional<Digest> digest_of_changes(KnownLog log, Step step);
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy);
 

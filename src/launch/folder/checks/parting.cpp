@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "launch/folder/files/model_copy.hpp"
+#include "simulator/changes/change_log.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -50,7 +51,7 @@ Course Course::of(const Path& folder, const std::optional<Manifest>& manifest, S
   return {folder,      copy / sim::change_log_name,
           reached,     {end.entries - (is_released ? 1 : 0), end.last_step},
           is_released, manifest ? manifest->script_end : std::nullopt,
-          failure,     end};
+          failure};
 }
 
 void Course::put(ByteWriter& writer) const {

@@ -8,7 +8,6 @@
 #include <span>
 
 #include "launch/folder/files/manifest.hpp"
-#include "simulator/changes/change_log.hpp"
 
 namespace spikemux::launch {
 
@@ -21,7 +20,6 @@ struct Course {
   bool is_released = false;
   std::optional<ScriptEnd> stored = {};  ///< In run.json, which tells it if the log is gone.
   std::string failure = {};              ///< Of a read, so the log may be longer than `logged`.
-  sim::LogPlace place = {};              ///< The log's end. Not sent.
 
   /// `manifest` may be missing or damaged. Unless `others_have_copies`, a log that cannot be read is a
   /// DiskError.

@@ -76,25 +76,23 @@ std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file) 
   return draft.install();
 }
 
-void shorten_logs(Disk& disk, const Path& copy, const sim::LogPlace& end) {
-  for (const Path& file : {copy / sim::change_log_name, sim::spare_log_in(copy)}) {
-    if (is_known_to_hold(file, {}, end) && sim::end_of_log(file, end).entries > end.entries)
-      copy_log(disk, sim::KnownLog({file}, end), file);
-  }
-}
-
 void remove_log_drafts(Disk& disk, const Path& copy) {
   for (const std::string& name : disk.list(copy)) {
     if (is_draft_of_log(name)) disk.remove(copy / name);
   }
 }
 
-ChangeFile::ChangeFile(Disk& disk, const sim::FoundLog& found)
-    : disk_(disk), paths_(found.files), files_(paths_.size()), end_(found.end) {}
+ChangeFile::ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths)
+    : disk_(disk), paths_(std::move(paths)), sources_(found.files), files_(paths_.size()), end_(found.end) {}
 
 void ChangeFile::renew() {
   // The worse one first, so that there are two copies before the better one is replaced.
-  for (std::size_t nth = paths_.size(); nth-- > 0;) renew(nth);
+  for (const bool is_best : {false, true}) {
+    for (std::size_t nth = 0; nth < paths_.size(); ++nth) {
+      if ((paths_[nth] == sources_.front()) == is_best) renew(nth);
+    }
+  }
+  sources_ = paths_;
   secured_ = end_;
 }
 

@@ -31,6 +31,7 @@ class LogDraft {
   LogDraft& operator=(const LogDraft&) = delete;
   ~LogDraft();
 
+  const Path& path() const { return draft_; }
   void write(ByteView bytes);
   /// Returns the file, still open.
   std::unique_ptr<File> install();
@@ -46,21 +47,19 @@ class LogDraft {
 /// All of `log` through a LogDraft.
 std::unique_ptr<File> copy_log(Disk& disk, sim::KnownLog log, const Path& file);
 
-/// Cuts the log and its spare in a run's copy of its model back to `end`, if they go on from there.
-void shorten_logs(Disk& disk, const Path& copy, const sim::LogPlace& end);
-
 /// Those that a killed process has left in a run's copy of its model.
 void remove_log_drafts(Disk& disk, const Path& copy);
 
 /// The first rank's log and spare. Each entry goes from memory to both, so neither inherits the other's
-/// damage.
+/// damage. The answers to a script are kept in the same way.
 class ChangeFile {
  public:
-  /// It keeps the reference, and writes nothing before renew().
-  ChangeFile(Disk& disk, const sim::FoundLog& found);
+  /// It keeps the reference, and writes nothing before renew(). Until then it reads what was `found`.
+  ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths);
 
+  bool is_open() const { return files_.front() != nullptr; }
   const sim::LogPlace& end() const { return end_; }
-  sim::KnownLog read(const sim::LogPlace& from = {}) const { return {paths_, end_, from}; }
+  sim::KnownLog read(const sim::LogPlace& from = {}) const { return {sources_, end_, from}; }
 
   /// Writes both files anew, which also drops an entry that was half written. What an earlier process wrote
   /// may be in memory only: after its failed sync, a second one would report success.
@@ -76,6 +75,7 @@ class ChangeFile {
 
   Disk& disk_;
   std::vector<Path> paths_;
+  std::vector<Path> sources_;
   std::vector<std::unique_ptr<File>> files_;
   sim::LogPlace end_;
   sim::LogPlace secured_;

@@ -9,6 +9,9 @@
 namespace spikemux::launch {
 
 inline constexpr const char* answers_name = "answers.log";
+inline constexpr const char* spare_answers_name = "answers.log.spare";
+inline constexpr const char* copied_answers_name = "answers.log.copy";
+inline constexpr std::array answers_names = {answers_name, spare_answers_name, copied_answers_name};
 
 /// Whether `name` is a decimal number between `prefix` and `suffix`.
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix = {});

@@ -241,7 +241,6 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
       earlier_.put_back(*disk_);
       if (lock_->alone()) conversion::take_back(folder);
       if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
-      if (found_probes_ && lock_->alone()) take_back_log();
     } else if (std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       if (!lock_->alone()) return;
       status_->supersede_others();
@@ -253,15 +252,6 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
   });
 } catch (const std::exception& error) {  // which must not hide the refusal
   say(error.what());
-}
-
-/// The ranks copy the longest log before the witness can tell them that it is another history's. Until an
-/// epoch has begun, nothing here rests on what they have added, and its source still has it.
-void Session::take_back_log() {
-  if (request_.is_served() || has_recovered_ || course_.place.entries == 0 || !course_.failure.empty())
-    return;
-  if (stored_steps(*disk_, job_.folder).epoch == found_steps_.epoch)
-    shorten_logs(*disk_, model_folder(job_.folder), course_.place);
 }
 
 Settings Session::own_settings() const {

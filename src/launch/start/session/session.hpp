@@ -96,7 +96,6 @@ class Session {
   bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere, Step logged);
   void remember_command(const Options& options);
-  void take_back_log();
   Settings own_settings() const;
   std::string describe_saved() const;
   std::string command_to_go_on(const Request& request, const Options& options) const;
