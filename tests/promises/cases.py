@@ -21,6 +21,7 @@ import resuming_cases
 import room_cases
 import script_cases
 import starting_cases
+import sweep_cases
 import tile_cases
 import waking_cases
 from client import Claims, Client
@@ -28,7 +29,7 @@ from inherited import reset_signals
 
 PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
 PARTS += (waking_cases, evicting_cases, link_cases, hub_cases, replay_cases, tile_cases)
-PARTS += (balancing_cases, starting_cases, losing_cases, room_cases, script_cases)
+PARTS += (balancing_cases, starting_cases, losing_cases, room_cases, script_cases, sweep_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
 SHORT += ["replays_on_other_layouts", "binary_exports"]
