@@ -57,7 +57,6 @@ Two met [bug 1870](bugs/1870-a-taken-back-checkpoint-stays.md). All others print
 ## The way on
 
 - Let the ranks keep `t_spike` and `Ca` in their state, and ask for them like any other variable. That ends the largest part of the file, and some work in each call.
-- Only the first machine has the answers. With local disks, its loss ends the script for good, though `resume` still takes the run on. `LogCopies` could copy them too.
-- A fault that ends a kept run still starts it anew from step 0 in a further folder. It could go on in place, by `_returns_again` in `live.py`, and start anew only if that is refused.
+- Retries in place, copies of the answers and the removal of an earlier end have since [got new rules](scripts-after-any-fault.md).
 - A pool's workers take their run numbers in any order, so they are refused. They would have to find their folder by its model and requests.
 - A kept run had no slices. It [has them now](slices-for-scripts.md).

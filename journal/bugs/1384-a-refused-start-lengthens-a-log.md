@@ -7,10 +7,9 @@ The next `resume` of the run is refused, since that log "differs from the log wi
 
 **Cause.** `SteeredEngine::connect` gives every machine the longest log. The recovery, and so the claim, comes after that.
 
-**Fix.** A refused command already puts back the small files that it has changed. Now the last member to leave a folder also cuts the log and its spare back to where they ended when it came.
-It does so only if the folder shows no new epoch, no script is being served, and the log was read without an error. So nothing rests on the entries that go, and their source still has them.
+**First fix.** A refused command cut the log back to where it had ended. A start that was killed or failed before its refusal still left the longer log.
 
-**What remains open.** A start that is killed between the copy and its refusal, or that ends with status 3 there, leaves the longer log. The next `resume` then names the files to remove.
-To close that, the first rank would have to hold the longest log aside until the claim. `Simulation` has no call between the claim and the first mark that every recovery makes.
+**Fix.** The first rank holds the longest log as a draft, and reads it from there. It installs that, and gives it to the other machines, only when the recovery loads a state, which is after the claim and before the first mark. So the cutting is gone.
+A script that returns still gets the log at once, since it must read it.
 
-**Test.** `test_a_refused_start_leaves_no_changes_of_the_other_history` in `tests/python/test_nest_machine_histories.py`. `test_nor_does_a_start_that_fails_before_the_witness_has_answered` is an expected failure.
+**Test.** `test_a_refused_start_leaves_no_changes_of_the_other_history` and `test_nor_does_a_start_that_fails_before_the_witness_has_answered` in `tests/python/test_nest_machine_histories.py`.
