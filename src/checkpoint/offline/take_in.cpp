@@ -86,14 +86,14 @@ class Intake {
     }
   }
 
-  /// Last, since the mark vouches for the other files.
-  void take_progress() {
+  /// Last, since the mark vouches for the other files. It is the `file` that the other had before those were
+  /// listed, in case a run has gone on there meanwhile.
+  void take_progress(const std::optional<MarkFile>& file) {
     for (const SummaryId& id : parse_all<SummaryId>(disk_.list(record_in(other_)))) {
       take(record_in({}) / id.name(), [&](const Path& file) {
         return !SealedFile(disk_, file, FileKind::summary).read_description().fixed.empty();
       });
     }
-    const std::optional<MarkFile> file = furthest_mark_file(disk_, other_, list_record(disk_, other_));
     const std::optional<MarkFile> own_file = newest_mark_file(disk_, folder_, list_record(disk_, folder_));
     const std::optional<Mark> own = own_file ? std::optional(own_file->mark) : std::nullopt;
     // A copy that was resumed by itself has a later epoch, though it may not have come as far.
@@ -177,10 +177,11 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
     return {};
   if (own && theirs) require_own_run(*own, *theirs, other);
   Intake intake(noting, folder, other, own ? own : theirs);
+  const std::optional<MarkFile> mark = furthest_mark_file(noting, other, list_record(noting, other));
   intake.take_segments();
   intake.take_all_states({});
   intake.take_kept_steps();
-  if (kinship == Kinship::same_run) intake.take_progress();
+  if (kinship == Kinship::same_run) intake.take_progress(mark);
   noting.require_no_failure(is_of_other);
   return std::move(intake).result();
 }

@@ -8,9 +8,9 @@ import pytest
 from cluster import Cluster
 from commands import spikes
 from disk_faults import ALONE, goes_on_from_the_saved_step, spoil_sectors
-from earlier import ACCEPT, stored
+from earlier import ACCEPT, DATA, manifest_of, stored
 from gates import Gates, needs_gates
-from lab import MODEL
+from lab import ENDLESS, MODEL
 from origins import warm_up
 from seeds import seeds
 from trees import snapshot
@@ -205,6 +205,33 @@ def test_a_part_that_cannot_be_read_in_any_folder_is_given_up_only_on_request(la
     lab.call(*resume, "--accept-lost-steps")
     assert lab.report()["first_step"] < 500
     lab.check()
+
+
+@pytest.mark.parametrize("harm", ["damaged", "missing"])
+def test_the_model_is_mended_from_the_other_folders(lab, harm):
+    left = leave(lab, stays=2)
+    for file in (lab.path / "run/model").glob("model.toml*"):
+        file.write_text("damaged") if harm == "damaged" else file.unlink()
+    assert "restored run/model/model.toml" in gather(lab)
+    shutil.rmtree(left)
+    goes_on_from_the_saved_step(lab)
+
+
+def test_the_verdict_on_earlier_results_is_taken_in(lab):
+    for name in ("run", "judged"):
+        shutil.copytree(DATA / "earlier-mistakes/twins", lab.path / name)
+    lab.call("resume", "judged", ACCEPT)
+    lab.call("gather", "run", "judged")
+    assert manifest_of(lab.path / "run")["earlier_results"] == lab.status("judged")["earlier_results"]
+
+
+def test_a_folder_whose_run_is_going_on_is_refused(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 30)
+    backup = shutil.copytree(lab.path / "run", lab.path / "backup")
+    before = snapshot(backup)
+    lab.start("resume", "run", *ENDLESS).when_saved_again()
+    assert "run is in use" in lab.call("gather", "backup", "run", expect=2).stderr
+    assert snapshot(backup) == before
 
 
 @seeds(4)

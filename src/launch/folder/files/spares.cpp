@@ -153,6 +153,31 @@ void link_model_with_spares(const Path& folder, const std::vector<StoredFile>& f
   throw DiskError(error.what());
 }
 
+void mend_model_from(const Path& folder, const std::vector<StoredFile>& files, const Path& other,
+                     Disk& disk) {
+  const Path copy = model_folder(folder);
+  const Path theirs = model_folder(other);
+  for (const StoredFile& file : files) {
+    if (find_unusable(copy, {file}).empty()) continue;
+    const StoredFile source = find_damage(theirs, {file}).empty() ? file : spare_of(file);
+    if (!find_damage(theirs, {source}).empty()) continue;
+    disk.make_folder(copy);
+    const Path draft = draft_name(copy / file.name);
+    try {
+      const auto opened = disk.create(draft);
+      if (describe_file(theirs, source.name, std::bind_front(&File::write, opened.get())) != source)
+        throw DiskError((theirs / source.name).string() + " was changed while it was copied");
+      opened->sync();
+      disk.rename(draft, copy / file.name);
+    } catch (const DiskError&) {
+      disk.remove(draft);
+      throw;
+    }
+    for (const Path& each : {copy, folder}) disk.sync_folder(each);
+    say(fmt::format("restored {} from {}", (copy / file.name).string(), other.string()));
+  }
+}
+
 std::string how_to_mend(const Path& folder) try {
   std::vector<std::string> commands;
   std::optional<Manifest> manifest = readable_manifest(folder);

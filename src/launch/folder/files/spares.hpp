@@ -28,6 +28,10 @@ void refuse_foreign_spares(const Path& folder, const Manifest& manifest);
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier,
                           std::optional<std::uint64_t> budget, std::uintmax_t reserved);
 
+/// Replaces each of the model's `files` that is damaged or unreadable in `folder` by the same file or its
+/// spare in `other`, if that is intact. Throws ReadFailure if it cannot tell.
+void mend_model_from(const Path& folder, const std::vector<StoredFile>& files, const Path& other, Disk& disk);
+
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);
 

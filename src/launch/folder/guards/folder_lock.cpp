@@ -289,8 +289,11 @@ bool FolderLock::try_enter() {
 }
 
 bool is_in_use(const Path& folder) {
-  return is_there(lock_file(folder)) &&
-         locked_by_another(open_or_create(lock_file(folder)), {first_member, 0});
+  const Path file = lock_file(folder);
+  if (link_status_of(file).type() != std::filesystem::file_type::regular) return false;
+  const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));  // The folder may be a read-only backup.
+  if (!opened) throw ReadFailure("open", file, errno);
+  return locked_by_another(opened, {first_member, 0});
 }
 
 std::function<bool(Rank member)> members_in(const Path& folder) {

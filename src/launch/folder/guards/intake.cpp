@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/reading.hpp"
+#include "launch/conversion/judgement.hpp"
 #include "launch/folder/checks/parting.hpp"
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/checked_json.hpp"
@@ -71,6 +72,16 @@ void take_options(const Path& folder, const OtherFolder& other, Disk& disk) {
   if (has_spare_manifest(folder)) write_spare_manifest(folder, own, disk);
 }
 
+/// The origins by which the other's start has judged the run may be gone by now.
+void take_verdict(const Path& folder, const Manifest& theirs, Disk& disk) {
+  Manifest own = read_manifest(folder).value();
+  const std::string before = own.earlier_results;
+  conversion::add_reasons_of(theirs, own);
+  if (own.earlier_results == before) return;
+  write_manifest(folder, own, disk);
+  if (has_spare_manifest(folder)) write_spare_manifest(folder, own, disk);
+}
+
 void refuse_other_history(const Path& folder, const OtherFolder& other) {
   const Manifest own = read_manifest(folder).value();
   if (!own.has_changes()) return;
@@ -97,9 +108,15 @@ void take_report(const Path& folder, const Path& other, Disk& disk) {
 
 /// Adds to `unread` the errors of the files that it has had to leave out.
 void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::vector<std::string>& unread) {
+  try {
+    mend_model_from(folder, read_manifest(folder).value().files, other.path, disk);
+  } catch (const ReadFailure& failure) {
+    unread.emplace_back(failure.what());
+  }
   refuse_other_history(folder, other);
   const bool was_ahead = other.manifest && progress_in(other.path, *other.manifest) >
                                                progress_in(folder, read_manifest(folder).value());
+  if (other.manifest) take_verdict(folder, *other.manifest, disk);
   if (was_ahead) take_options(folder, other, disk);
   if (other.manifest) take_log(folder, other.path, disk);  // before the steps that rest on it
   TakenIn taken;
@@ -128,6 +145,7 @@ std::optional<OtherFolder> checked_other(const Path& folder, std::uint64_t run, 
   if (Inode(other).is(Inode(folder))) refuse("cannot be gathered into itself");
   std::optional<Manifest> manifest = any_manifest_in(other);
   if (manifest && manifest->run == 0 && !has_stored_files(other)) return {};
+  if (is_in_use(other)) refuse("is in use; stop its run before you gather from it");
   if (manifest && manifest->run != run) refuse("holds another run");
   if (!manifest && !has_stored_files(other)) refuse("holds no run");
   if (!manifest && !model_of_files(*make_system_disk(), folder))
@@ -166,9 +184,9 @@ void gather_folders(const Path& folder, std::span<const Path> others, bool accep
       say(other.string() + " has not taken part in any run, so it has nothing to gather");
   }
   refuse_links(folder);  // before the lock's file is made
-  bool is_in_use = true;
+  bool is_locked = true;
   FolderLock::if_unused(folder, {}, [&] {
-    is_in_use = false;
+    is_locked = false;
     const auto disk = make_guarded_disk(folder, [] {});
     std::vector<std::string> unread;
     for (const OtherFolder& each : checked) take_in_one(folder, each, *disk, unread);
@@ -179,7 +197,7 @@ void gather_folders(const Path& folder, std::span<const Path> others, bool accep
       say(errors + "; going on without that");
     }
   });
-  if (is_in_use) throw InputError(folder.string() + " is in use; stop its run before you gather into it");
+  if (is_locked) throw InputError(folder.string() + " is in use; stop its run before you gather into it");
 }
 
 std::vector<Path> folders_with_steps_in(const Path& folder, const Path& origin) {
