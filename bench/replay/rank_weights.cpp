@@ -60,6 +60,8 @@ void time_rank(const Shape& shape) {
   print_cost("  drawing the first ones again", synapses,
              [&] { draw_first_weights(model, network, *workers); });
 
+  SourceTraces traces(network);
+  SpikeHistory history(model, network.share().neurons());
   fmt::print("core-ns for each delivery\n");
   for (std::mt19937_64 random(1); const double mean : shape.spikes) {
     const auto steps = static_cast<Step>(mean / spikes_a_step);
@@ -68,10 +70,9 @@ void time_rank(const Shape& shape) {
                        .next_spikes = [next = &spikes]() mutable { return std::exchange(next, nullptr); },
                        .needed = some};
     print_cost(fmt::format("  replaying {} spikes of each neuron", mean), share_of(some) * mean,
-               [&] { WeightReplay().run_stage(network, communicator, *workers, past, true); });
+               [&] { WeightReplay(network, *workers, traces).run_stage(communicator, past, history, true); });
   }
   Digest digest = 0;
-  const SpikeHistory history(model, network.share().neurons());
   print_cost("core-ns for a synapse's digest", synapses,
              [&] { digest = digest_of_weights(network, *workers, history); });
   fmt::print("digest {:016x}\n", digest);

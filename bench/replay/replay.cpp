@@ -49,9 +49,13 @@ void time_replay(const Shape& shape) {
   const SpikeTrains spikes = draw_spikes(neurons, steps, shape.spikes, random);
   std::vector<SourceId> ids(shape.targets);
   std::iota(ids.begin(), ids.end(), 0);
-  const ReplaySources sources(model);
-  ReplayTargets targets(model, ids, 1);
-  targets.take(0, {}, spikes);
+  const PartSpikes part(model.synapse_types, spikes);
+  const Modulations modulations(model);
+  const SourceTrace trace;
+  SpikeHistory history(model, ids);
+  ReplayTargets targets(model, ids, history, 1);
+  targets.begin(part.steps(), steps);
+  targets.take(0, part);
   targets.tabulate_decays();
 
   std::vector<std::uint32_t> positions(std::size_t{shape.rows} * shape.row);
@@ -62,10 +66,10 @@ void time_replay(const Shape& shape) {
   for (int turn = 0; turn < 7; ++turn) {
     std::ranges::fill(weights, 45.6);
     const std::clock_t began = std::clock();
-    RowReplayer replayer(model, sources, targets, spikes);
+    RowReplayer replayer(model, modulations, targets, part);
     for (SourceId source = 0; source < shape.rows; ++source) {
       const std::size_t first = std::size_t{source} * shape.row;
-      replayer.add({1, source, {&positions[first], shape.row}, delays, {&weights[first]}});
+      replayer.add({1, source, {&positions[first], shape.row}, delays, {&weights[first]}, &trace});
     }
     replayer.finish();
     times_ns.push_back(1e9 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);

@@ -6,9 +6,12 @@
 // shorten a replay, and nothing is lost with them.
 #pragma once
 
+#include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "spikemux/bytes.hpp"
@@ -31,23 +34,43 @@ inline std::uint64_t held_item_bytes(std::uint64_t replayable_bytes) {
   return replayable_bytes < 400'000'000 ? 0 : replayable_bytes / 6;
 }
 
-/// All sources' spikes of some steps, in about 2 bytes a spike and 17 a source.
+/// The sources' spikes of some steps, in about 2 bytes a spike, and 9 for each source near one that has any.
 class SpikeTrains {
  public:
-  SpikeTrains(Interval steps, std::uint64_t sources) : steps_(steps), trains_(sources) {}
+  SpikeTrains(Interval steps, std::uint64_t sources) : steps_(steps), pages_(sources / page_size + 1) {}
 
   Interval steps() const { return steps_; }
   /// Replaces `steps` by those of the source's spikes, which ascend. From any worker at the same time.
-  void read(SourceId source, std::vector<Step>& steps) const;
+  void read(SourceId source, std::vector<Step>& steps) const { read(source, steps_, steps); }
+  /// The same for those `within` some of the steps. Its time does not depend on how many lie outside.
+  void read(SourceId source, Interval within, std::vector<Step>& steps) const;
+  bool has_any(SourceId source) const { return find(source) != nullptr; }
 
   /// For the library. `list` has one array for each of some sources, of varints that add up to its steps from
   /// steps().first - 1 on.
   void add(Bytes list, const std::function<SourceId(std::uint32_t nth)>& source_of);
 
  private:
+  static constexpr std::size_t page_size = 64;
+  using Page = std::array<const std::byte*, page_size>;
+
+  /// A place in a long train, from which it can be read.
+  struct Bookmark {
+    Step step_before = 0;
+    std::uint32_t offset = 0;
+  };
+
+  /// Where the source's array begins. Null if it has no spike.
+  const std::byte* find(SourceId source) const {
+    const Page* page = pages_.at(source / page_size).get();
+    return page == nullptr ? nullptr : (*page)[source % page_size];
+  }
+  void add_bookmarks(SourceId source, ByteView train);
+
   Interval steps_;
   std::vector<Bytes> lists_;
-  std::vector<ByteView> trains_;
+  std::vector<std::unique_ptr<Page>> pages_;
+  std::unordered_map<SourceId, std::vector<Bookmark>> bookmarks_;
 };
 
 /// Fresh slices that only some sources have, as after a machine is lost. Their state in those slices need not
@@ -131,6 +154,9 @@ class Replayer {
   /// Whether other processes need that own source's spikes, in a stage that brings these slices forward.
   /// Otherwise Past::next_spikes() has them only here.
   virtual bool acts_on(SourceId /*source*/, Slices /*needed*/) const { return true; }
+  /// During replay(): whether this process needs the spikes of that source, which may be any. Otherwise
+  /// Past::next_spikes() leaves them out.
+  virtual bool listens_to(SourceId /*source*/) const { return true; }
   /// Roughly the size of each slice on this process, if they may differ much. It is asked once in an epoch.
   virtual std::vector<std::uint64_t> slice_bytes() { return {}; }
   /// One item for each source, with these slices and whatever else replay() needs. Only that gets them.

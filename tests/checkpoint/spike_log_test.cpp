@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include <random>
 
 #include "support/local_network.hpp"
@@ -59,6 +61,54 @@ TEST(LogGatherer, EndsATurnAtEachBreakAndKeepsWithheldSpikesOnTheirOwnProcess) {
     EXPECT_EQ(gatherer.next(), nullptr);
     communicator.leave();
   });
+}
+
+// So many sources take several rounds.
+TEST(LogGatherer, GivesAProcessOnlyTheSpikesThatItKeeps) {
+  test::run_ranks(test::make_machines(3), [](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    Communicator communicator(transport, *scheduler, {});
+    communicator.join();
+    constexpr SourceId sources = 1'100'001;
+    const Rank rank = communicator.rank();
+    SpikeLog log(Placement::round_robin(sources, 3), rank, 0);
+    std::vector<Spike> spikes;
+    for (SourceId source = rank; source < sources; source += 3) spikes.push_back({1 + source % 200, source});
+    log.add(spikes);
+    LogGatherer gatherer(communicator, log, {0, 200});
+    gatherer.keep_only([&](SourceId source) { return source % 5 == rank; });
+    const SpikeTrains* const trains = gatherer.next();
+    std::vector<Step> steps;
+    SourceId right = 0;
+    for (SourceId source = 0; source < sources; ++source) {
+      trains->read(source, steps);
+      right +=
+          (source % 5 == rank ? steps.size() == 1 && steps[0] == 1 + source % 200 : steps.empty()) ? 1 : 0;
+    }
+    EXPECT_EQ(right, sources);
+    communicator.leave();
+  });
+}
+
+TEST(SpikeTrains, ReadsAnyPartOfALongTrainWithRepeatedSpikes) {
+  std::vector<Step> all;
+  Bytes train, list;
+  for (Step nth = 0, step = 10; nth < 2000; ++nth) {
+    const Step gap = nth % 400 > 100 ? 0 : 1 + nth * 37 % 300;
+    ByteWriter(train).varint(gap);
+    all.push_back(step += gap);
+  }
+  ByteWriter(list).array(train);
+  SpikeTrains trains({11, all.back()}, 100);
+  trains.add(std::move(list), [](std::uint32_t /*nth*/) { return 70; });
+  std::vector<Step> steps;
+  for (const Step spike : all) {
+    for (const Step first : {spike, spike + 1}) {
+      trains.read(70, {first, first + 500}, steps);
+      ASSERT_EQ(steps, std::vector(std::ranges::lower_bound(all, first),
+                                   std::ranges::upper_bound(all, first + 500)));
+    }
+  }
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ Model with_declared_rules(std::string_view weight, const std::array<std::string_
   return model_from(text, 1500);
 }
 
-constexpr std::array<std::array<std::string_view, 3>, 6> mixed_rules = {
+constexpr std::array<std::array<std::string_view, 3>, 8> mixed_rules = {
     {{"model = 'stdp_triplet_synapse'\nparams = { tau_plus = 3.0, Kplus_triplet = 0.5, Aplus_triplet = 1e-4, "
       "Aminus = 1e-3, Wmax = 2.5 }",
       "model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.002, tau_plus = 2.0 }",
@@ -125,6 +125,18 @@ constexpr std::array<std::array<std::string_view, 3>, 6> mixed_rules = {
       "schedule = [{ start = 120.1, params.alpha = 4.0 }, { start = 555.5, params.Wmax = 1.0 }]\n"
       "normalization = { interval = 25.0, mean = 1.1 }",
       "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }\nschedule = [{ start = 410.0, params.Wmax = 1.0 }]"},
+     // All horizons are so short that the rare neurons are mostly silent sources, so links have partial
+     // histories.
+     {"model = 'stdp_triplet_synapse'\nparams = { tau_plus = 1.0, Kplus = 1.0, Aplus_triplet = 1e-4, Aminus "
+      "= 2e-3 }",
+      "model = 'stdp_synapse'\nparams = { tau_plus = 0.5, Wmax = 2.5 }\nschedule = [{ start = 410.0, "
+      "params.Wmax = 1.0 }]",
+      "model = 'stdp_nn_pre_centered_synapse'\nparams = { tau_plus = 0.7, Wmax = 4.0 }\n"
+      "normalization = { interval = 37.0, mean = 2.0 }"},
+     {"model = 'stdp_dopamine_synapse'\nvolume_transmitter = 'reward'\n"
+      "params = { A_plus = 0.02, A_minus = 0.002, tau_plus = 1.0, tau_n = 10.0, b = 0.05, Wmax = 2.5 }",
+      "model = 'stdp_pl_synapse_hom'\nparams = { lambda = 0.002, tau_plus = 0.5 }",
+      "model = 'stdp_nn_restr_synapse'\nparams = { tau_plus = 0.8, Wmax = 2.5 }"},
      {"model = 'stdp_dopamine_synapse'\nvolume_transmitter = 'reward'\n"
       "params = { A_plus = 0.02, A_minus = 0.002, tau_plus = 3.0, tau_c = 40.0, tau_n = 10.0, b = 0.05, Wmax "
       "= 2.5 }",
@@ -428,6 +440,22 @@ TEST_F(Replaying, PassesTheRegularCatchUpWithAModulator) {
   for (const Step step : {Modulation::period + 900, Modulation::period + 1000}) {
     run_to(step, {}, 0);
     EXPECT_EQ(exported_digest(), reference_digest(model, step));
+  }
+}
+
+// A history is sifted every 12,000 steps here, in the run and in its replays.
+TEST_F(Replaying, KeepsTheSpikesThatSilentSourcesWaitFor) {
+  period = 4000;
+  slices_at_once = 13;
+  for (const std::size_t rules : {5, 6}) {
+    model = with_declared_rules("1.3", mixed_rules[rules]);
+    std::filesystem::remove_all(scratch.path());
+    Step step = 0;
+    for (const Layout& layout :
+         {Layout{.processes = 2}, {.threads = 2, .workers = 2, .delivery = {.block_neurons = 5}}}) {
+      run_to(step += 12501, layout, 0);
+      EXPECT_EQ(exported_digest(), reference_digest(model, step));
+    }
   }
 }
 

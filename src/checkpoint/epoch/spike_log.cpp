@@ -9,24 +9,16 @@
 
 namespace spikemux {
 
-void SpikeTrains::read(SourceId source, std::vector<Step>& steps) const {
-  steps.clear();
-  Step step = steps_.first - 1;
-  for (ByteReader gaps(trains_.at(source)); !gaps.empty();)
-    steps.push_back(step += static_cast<Step>(gaps.varint()));
-}
-
-void SpikeTrains::add(Bytes list, const std::function<SourceId(std::uint32_t)>& source_of) {
-  ByteReader input(lists_.emplace_back(std::move(list)));
-  for (std::uint32_t nth = 0; !input.empty(); ++nth) trains_.at(source_of(nth)) = input.view();
-}
-
 namespace checkpoint {
 namespace {
 
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
 /// application's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
+/// A turn's spikes travel in rounds of about so many bytes, so that a process holds only those that it needs.
+constexpr std::uint64_t bytes_of_round = 1 << 20;
+/// More rounds would only add waits: one is then smaller than a byte for each source.
+constexpr std::uint64_t most_rounds = 32;
 /// Few, since filing a group delays one interval.
 constexpr std::size_t trains_per_group = 1024;
 /// A group has twice as many for each train when its turn comes, and they share the train's cache misses.
@@ -143,6 +135,7 @@ LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRa
   const std::uint64_t turns =
       1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, placement_.sources()));
   steps_at_once_ = static_cast<Step>((range.last - log.anchor() + turns - 1) / turns);
+  rounds_ = std::min(most_rounds, 1 + (bytes / turns + placement_.sources()) / bytes_of_round);
   for (std::uint32_t index = 0; index < placement_.count_on(communicator.rank()); ++index) {
     cursors_.emplace_back(log.train(index), log.anchor());
   }
@@ -163,22 +156,43 @@ const SpikeTrains* LogGatherer::next() {
     breaks_ = breaks_.subspan(1);
   }
   rest_.after = steps.last;
+  trains_.emplace(steps, placement_.sources());
+  for (std::uint64_t round = 0; round < rounds_; ++round) gather(round);
+  return &*trains_;
+}
+
+void LogGatherer::gather(std::uint64_t round) {
+  const auto first_index = [&](Rank rank, std::uint64_t nth) {
+    return static_cast<std::uint32_t>(placement_.count_on(rank) * nth / rounds_);
+  };
+  const Rank own_rank = communicator_.rank();
   Bytes own;
   Bytes scratch;
   Bytes shared;
-  for (std::size_t index = 0; index < cursors_.size(); ++index) {
+  for (std::uint32_t index = first_index(own_rank, round), end = first_index(own_rank, round + 1);
+       index < end; ++index) {
     const std::size_t begin = own.size();
-    cursors_[index].copy(steps, own, scratch);
+    cursors_[index].copy(trains_->steps(), own, scratch);
     is_withheld_[index] ? ByteWriter(shared).array(ByteView())
                         : ByteWriter(shared).raw(ByteView(own).subspan(begin));
   }
   std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(shared));
-  lists[communicator_.rank()] = std::move(own);
-  trains_.emplace(steps, placement_.sources());
+  lists[own_rank] = std::move(own);
+  Bytes kept;
+  std::vector<SourceId> sources;
   for (Rank rank = 0; rank < lists.size(); ++rank) {
-    trains_->add(std::move(lists[rank]), [&](std::uint32_t nth) { return placement_.source_at(rank, nth); });
+    ByteReader input(lists[rank]);
+    for (std::uint32_t index = first_index(rank, round); !input.empty(); ++index) {
+      const ByteView train = input.view();
+      if (train.empty()) continue;
+      if (const SourceId source = placement_.source_at(rank, index); is_kept_(source)) {
+        ByteWriter(kept).array(train);
+        sources.push_back(source);
+      }
+    }
   }
-  return &*trains_;
+  kept.shrink_to_fit();
+  trains_->add(std::move(kept), [&](std::uint32_t nth) { return sources[nth]; });
 }
 
 }  // namespace checkpoint

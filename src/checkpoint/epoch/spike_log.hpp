@@ -92,15 +92,22 @@ class LogGatherer {
               std::span<const Shortcut> breaks = {});
   /// The other processes then get no spikes of those own sources for which it does not hold.
   void share_only(const std::function<bool(SourceId)>& is_shared);
+  /// This process then gets the spikes of only those sources for which it holds. It is asked in next().
+  void keep_only(std::function<bool(SourceId)> is_kept) { is_kept_ = std::move(is_kept); }
   /// Null after the last.
   const SpikeTrains* next();
 
  private:
+  /// Adds a part of each process's sources to `trains_`.
+  void gather(std::uint64_t round);
+
   Communicator& communicator_;
   const Placement& placement_;
   StepRange rest_;
   std::span<const Shortcut> breaks_;
   Step steps_at_once_;
+  std::uint64_t rounds_;  // of a turn
+  std::function<bool(SourceId)> is_kept_ = [](SourceId) { return true; };
   std::vector<TrainCursor> cursors_;
   std::vector<bool> is_withheld_;  // like those
   std::optional<SpikeTrains> trains_;

@@ -58,6 +58,7 @@ Step LiveMove::Impl::restore(Replayer& host, ItemReader& end) {
   const Step step = stopped_at_.value();
   if (!is_in_place_) {
     LogGatherer gatherer(communicator_, log_.value(), {copied_at_, step});
+    gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
     Past past{step, copied_at_, &base_.value(), [&] { return gatherer.next(); }};
     past.end = &end;
     past.has_stayed = [this](SourceId source) { return has_stayed(source); };

@@ -12,6 +12,7 @@ SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItem
   SpikeLog log(context.placement, context.rank(), anchor, logged);
   LogGatherer gatherer(context.communicator, log, {past.base_step, past.step}, past.shortcuts);
   gatherer.share_only([&](SourceId source) { return host.acts_on(source, past.needed); });
+  gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
   std::optional<WithoutTrains> sliced;
   past.base = base;
   if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);

@@ -63,6 +63,7 @@ class SteeredEngine final : public Simulation, private Replayer {
   bool has_slices() const override { return learning().has_slices(); }
   bool takes_shortcuts() const override { return learning().takes_shortcuts(); }
   bool acts_on(SourceId source, Slices needed) const override { return learning().acts_on(source, needed); }
+  bool listens_to(SourceId source) const override { return learning().listens_to(source); }
   std::vector<std::uint64_t> slice_bytes() override { return learning().slice_bytes(); }
   void save_slices(Slices slices, ItemWriter& items) override { learning().save_slices(slices, items); }
   /// The present engine's.

@@ -6,9 +6,9 @@
 #include "simulator/engine/delivery/deliverer.hpp"
 #include "simulator/engine/delivery/passing_again.hpp"
 #include "simulator/engine/drawn/drawn_delivery.hpp"
-#include "simulator/engine/neurons/history_trim.hpp"
 #include "simulator/engine/state/chosen_synapses.hpp"
 #include "simulator/engine/state/exchange_cuts.hpp"
+#include "simulator/engine/state/history_trim.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/engine/state/neuron_items.hpp"
@@ -23,8 +23,6 @@ namespace {
 
 /// In Ballot::any: some neuron's input passed the limit in this interval.
 constexpr std::uint32_t overflow_vote = 1U << 16;
-/// How often spike histories are trimmed.
-constexpr Step steps_between_trims = 2000;
 
 }  // namespace
 
@@ -76,7 +74,7 @@ class Engine::Impl final : public Replayer {
     reads_beside_update_ =
         network_.geometry().shares_work && (block_reader_ || network_.row_types().has_late_rows());
     make_deliverers();
-    neurons_.traces().reset_rows(workers);
+    neurons_.traces().reset_rows(model_, workers);
   }
 
   ~Impl() override {
@@ -99,7 +97,7 @@ class Engine::Impl final : public Replayer {
     start_at(0);
     if (!std::exchange(changed_, false)) return;
     items_.reset();
-    neurons_.traces().reset_rows(workers_);
+    neurons_.traces().reset_rows(model_, workers_);
   }
 
   void load(Step step, ItemReader& items, bool is_brief) {
@@ -112,6 +110,7 @@ class Engine::Impl final : public Replayer {
     } else {
       items_.load(items, nullptr);
     }
+    neurons_.traces().reset_rows(model_, workers_);
     neurons_.traces().restore_rows(communicator_, workers_);
     share_modulations(model_, network_.placement(), communicator_, network_.modulations());
     if (!spikes_give_input(model_)) return;
@@ -146,15 +145,17 @@ class Engine::Impl final : public Replayer {
   bool has_slices() const override { return true; }
   bool takes_shortcuts() const override { return true; }
   bool acts_on(SourceId source, Slices needed) const override { return sim::acts_on(model_, source, needed); }
+  bool listens_to(SourceId source) const override { return weight_replay_.listens_to(source); }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices, true); }
   void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
   void replay(const Past& past) override {
     is_mid_replay_ = true;
-    weight_replay_.run_stage(network_, communicator_, workers_, past, !std::exchange(changed_, true));
+    workers_.run([&](Worker worker) { neurons_.complete_history(worker); });
+    weight_replay_.run_stage(communicator_, past, *neurons_.history(), !std::exchange(changed_, true));
   }
   void make_whole(ItemReader& brief, ItemWriter& whole) override {
-    weight_replay_.make_whole(network_, communicator_, workers_, brief, whole);
+    weight_replay_.make_whole(communicator_, *neurons_.history(), brief, whole);
   }
   std::optional<Digest> weights_digest(Step step) {
     if (!learns() || is_mid_replay_ || step != input_.now()) return std::nullopt;
@@ -392,10 +393,9 @@ class Engine::Impl final : public Replayer {
 
   /// Before the interval's spikes are delivered.
   void trim_if_due(Interval interval) {
-    if (!learns() || interval.last / steps_between_trims == (interval.first - 1) / steps_between_trims)
-      return;
+    if (!learns() || !HistoryTrim::is_due(interval)) return;
     deliver_all();
-    trim_history(network_, workers_, interval.first, *neurons_.history());
+    history_trim_.trim(network_, workers_, interval, interval.first, all_slices, *neurons_.history());
   }
 
   void stop_idling() const {
@@ -572,7 +572,8 @@ class Engine::Impl final : public Replayer {
   IndividualSynapses individual_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;
-  WeightReplay weight_replay_;
+  HistoryTrim history_trim_{model_};
+  WeightReplay weight_replay_{network_, workers_, neurons_.traces()};
   LateRows late_rows_;
   std::unique_ptr<BlockReader> block_reader_;           // null unless there are blocks
   std::unique_ptr<DrawnDelivery> drawn_;                // null unless synapses are drawn

@@ -285,7 +285,7 @@ inline Port ports_of(const Model& model) {
 
 /// The steps after a source's last spike for which its targets keep their own.
 inline Step kept_horizon(const Model& model, const SynapseTypeSpec& type) {
-  return stdp_horizon(std::max(tau_plus_of(widest(type)), model.longest_tau_plus), model.step_ms);
+  return stdp_horizon(std::max(tau_plus_of(widest(type.in_step(0))), model.longest_tau_plus), model.step_ms);
 }
 
 /// A replay of learned weights knows only one set of parameters for each type.

@@ -135,9 +135,31 @@ HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, std::size_t fir
   }
 }
 
-HWY_NOINLINE void move_targets_on(const ReplayTargets& targets, double oldest, Lanes& lanes, Ages& ages) {
+/// For a lane that has passed a spike beyond the horizon. The target's further spikes before the source's
+/// next change nothing, so a replay takes no turn for them, however long the source is silent.
+HWY_NOINLINE void skip_unpaired(const ReplayTargets& targets, Lanes& lanes, std::size_t i) {
+  const Gap* gap = lanes.targets.addresses[i];
+  if (gap->trace == 0) return;  // No spike has begun it.
+  gap = std::ranges::upper_bound(gap, std::to_address(targets.gaps_of(lanes.positions[i]).end()),
+                                 lanes.sources.ends[i] - lanes.delays[i], {}, &Gap::end);
+  lanes.targets.addresses[i] = gap;
+  lanes.targets.starts[i] = gap[-1].end + lanes.delays[i];
+}
+
+HWY_NOINLINE void move_targets_on(const ReplayTargets& targets, double horizon, double oldest, Lanes& lanes,
+                                  Ages& ages) {
   const std::size_t size = lanes.size;
-  for (std::size_t i = 0; i < size; i += width) move_on(is_targets_turn(lanes, i), lanes.targets, i);
+  for (std::size_t i = 0; i < size; i += width) {
+    move_on(is_targets_turn(lanes, i), lanes.targets, i);
+    // A short way is quicker in turns.
+    const V start = hn::Load(d, &lanes.targets.starts[i]);
+    const auto is_far = hn::Gt(
+        hn::Min(start - hn::Load(d, &lanes.sources.starts[i]), hn::Load(d, &lanes.sources.ends[i]) - start),
+        hn::Set(d, horizon));
+    if (HWY_LIKELY(hn::AllFalse(d, is_far))) continue;
+    for (std::uint32_t far = bits_of(d, is_far, width); far != 0; far &= far - 1)
+      skip_unpaired(targets, lanes, i + std::countr_zero(far));
+  }
   for (std::size_t i = 0; i < size; i += width) {
     V end, trace;
     read_gaps(lanes.targets, i, end, trace);
@@ -235,12 +257,14 @@ void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
 
 /// No lane is vacant. `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
 template <class Synapse>
-void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+void take_turn_by(const Synapse& synapse, double step_ms, Step horizon, const ReplayTargets& targets,
+                  Lanes& lanes) {
   for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
   potentiate(synapse, step_ms, lanes);
   const std::span<const double> decays = targets.decays();
   Ages ages;
-  move_targets_on(targets, decays.empty() ? INT32_MAX : static_cast<double>(decays.size() - 1), lanes, ages);
+  move_targets_on(targets, horizon, decays.empty() ? INT32_MAX : static_cast<double>(decays.size() - 1),
+                  lanes, ages);
   if (!decays.empty()) {
     depress(synapse, lanes, [&ages, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
       return load_scattered(d, [&](std::size_t lane) { return table + ages[i + lane]; });
@@ -256,14 +280,16 @@ void take_turn_by(const Synapse& synapse, double step_ms, const ReplayTargets& t
 }
 
 HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
-  visit_pair_stdp(targets.type(type),
-                  [&](const auto& synapse) { take_turn_by(synapse, step_ms, targets, lanes); });
-  if (lanes.rule != nullptr) take_turn_by(targets.type(type), step_ms, targets, lanes);
+  visit_pair_stdp(targets.type(type), [&](const auto& synapse) {
+    take_turn_by(synapse, step_ms, stdp_horizon(synapse.tau_plus, step_ms), targets, lanes);
+  });
+  if (lanes.rule != nullptr) take_turn_by(targets.type(type), step_ms, lanes.rule->horizon, targets, lanes);
   end_turn(targets.rounds(type), lanes);
 }
 
 /// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
-HWY_INLINE const Gap* first_gap(const ReplayTargets::TargetGaps& target, const WaitingSynapse& synapse) {
+HWY_INLINE const Gap* first_gap(const ReplayTargets& targets, const ReplayTargets::TargetGaps& target,
+                                const WaitingSynapse& synapse) {
   // The first gap starts at 0, so the search ends there.
   const auto seen = std::max(
       0, static_cast<std::int32_t>(synapse.source[-1].end) - static_cast<std::int32_t>(synapse.delay));
@@ -276,6 +302,11 @@ HWY_INLINE const Gap* first_gap(const ReplayTargets::TargetGaps& target, const W
   }
   const Gap* gap = target.present - later;
   if (later == target.before.size()) [[unlikely]] {
+    // Most searches end soon, but not that of a source which has long been silent.
+    const Gap* const oldest = targets.gaps_of(synapse.target).data();
+    constexpr std::ptrdiff_t near = 32;
+    if (gap - oldest > near && gap[-near].end > seen)
+      return std::ranges::upper_bound(oldest, gap, static_cast<double>(seen), {}, &Gap::end);
     while (gap[-1].end > seen) --gap;
   }
   return gap;
@@ -296,7 +327,7 @@ void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
   std::array<const Gap*, Lanes::most_waiting + lead> found;
   const ReplayTargets::TargetGaps* all = targets.gaps().data();
   for (std::size_t nth = 0; nth < waiting.size(); ++nth)
-    found[nth] = first_gap(all[waiting[nth].target], waiting[nth]);
+    found[nth] = first_gap(targets, all[waiting[nth].target], waiting[nth]);
   std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
   std::for_each_n(found.begin(), lead, fetch_gaps);
   const ReplayedRounds& rounds = targets.rounds(type);

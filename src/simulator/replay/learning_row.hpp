@@ -16,8 +16,7 @@ struct LearningRow {
   std::span<const std::uint32_t> targets;  ///< Positions.
   std::span<const Step> delays;
   LearnedWeights weights;
-  const SourceTrace* trace =
-      nullptr;  ///< Its source's present one. Only in the engine, and with a modulator.
+  const SourceTrace* trace = nullptr;  ///< Its source's, as of the same step as the weights.
 
   LearningRow part(std::size_t first, std::size_t count) const {
     return {type,

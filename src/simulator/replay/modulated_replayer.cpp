@@ -2,27 +2,25 @@
 
 namespace spikemux::sim {
 
-ModulatedReplayer::ModulatedReplayer(const Model& model, const ReplaySources& sources,
-                                     const ReplayTargets& targets, const SpikeTrains& spikes,
-                                     SynapseType type)
-    : sources_(sources),
+ModulatedReplayer::ModulatedReplayer(const Model& model, const Modulation& modulation,
+                                     const ReplayTargets& targets, const PartSpikes& spikes, SynapseType type)
+    : modulation_(modulation),
       targets_(targets),
       spikes_(spikes),
       type_(type),
       rule_(declared_state(targets.type(type)).value(), model.step_ms),
-      catching_up_(targets.type(type), model.step_ms, *sources.modulations().find(type), targets.history()),
+      catching_up_(targets.type(type), model.step_ms, modulation, targets.history()),
       catch_ups_(Modulation::catch_ups(model.synapse_types[type], spikes.steps())),
       batch_(model.step_ms) {}
 
 void ModulatedReplayer::replay(const LearningRow& row) {
-  list_passages(row.source);
+  list_passages(row.source, *row.trace);
   for (std::size_t i = 0; i < row.targets.size(); ++i)
     store(replay(row.targets[i], row.delays[i], learned_at(row.weights[i])), row.weights[i]);
 }
 
-void ModulatedReplayer::list_passages(SourceId source) {
+void ModulatedReplayer::list_passages(SourceId source, SourceTrace trace) {
   spikes_.read(source, steps_);
-  SourceTrace trace = sources_.trace(type_, source);
   for (const Step step : steps_) batch_.add(targets_.type(type_), step, trace);
   passages_.clear();
   for (const Arrival& arrival : batch_.advance_all()) {
@@ -46,7 +44,7 @@ Learned ModulatedReplayer::replay(std::uint32_t position, Step delay, Learned sy
     }
     if (!is_spike) break;
     synapse = catching_up_.between(std::exchange(from, passage.step), passage.step, ends, synapse);
-    synapse.weight = sources_.modulations().find(type_)->delivered(synapse.weight, passage.step);
+    synapse.weight = modulation_.delivered(synapse.weight, passage.step);
     const double now = static_cast<double>(passage.step) - delay;
     while (gap->end < now) ++gap;
     AtSourceSpike seen = passage.seen;

@@ -6,7 +6,6 @@
 
 #include "simulator/dynamics/learning/catching_up.hpp"
 #include "simulator/replay/learning_row.hpp"
-#include "simulator/replay/replay_sources.hpp"
 #include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {
@@ -14,10 +13,12 @@ namespace spikemux::sim {
 /// For one type. Its arguments are RowReplayer's.
 class ModulatedReplayer {
  public:
-  ModulatedReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
-                    const SpikeTrains& spikes, SynapseType type);
+  ModulatedReplayer(const Model& model, const Modulation& modulation, const ReplayTargets& targets,
+                    const PartSpikes& spikes, SynapseType type);
 
   void replay(const LearningRow& row);
+  /// That row's, after the spikes.
+  const SourceTrace& trace_after() const { return passages_.back().before; }
 
  private:
   /// A source's spike, with its traces after the one before, and as they have fallen since.
@@ -28,12 +29,12 @@ class ModulatedReplayer {
   };
 
   /// One more follows them, with only the traces after the last.
-  void list_passages(SourceId source);
+  void list_passages(SourceId source, SourceTrace trace);
   Learned replay(std::uint32_t position, Step delay, Learned synapse) const;
 
-  const ReplaySources& sources_;
+  const Modulation& modulation_;
   const ReplayTargets& targets_;
-  const SpikeTrains& spikes_;
+  const PartSpikes& spikes_;
   SynapseType type_;
   SteppedRule rule_;
   CatchingUp catching_up_;

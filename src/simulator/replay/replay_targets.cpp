@@ -1,30 +1,27 @@
 #include "simulator/replay/replay_targets.hpp"
 
-#include "simulator/dynamics/learning/spike_history.hpp"
+#include "simulator/dynamics/learning/needed_spikes.hpp"
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
 
-ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons, std::size_t parts)
+ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons, SpikeHistory& history,
+                             std::size_t groups)
     : model_(model),
       neurons_(neurons),
       factors_(model, neurons.size()),
-      types_(model.synapse_types),
+      types_(model.synapse_types.size()),
       rounds_(types_.size()),
-      history_(model, neurons),
+      history_(history),
       targets_(neurons.size()),
-      gaps_(parts),
-      traces_before_(parts),
+      gaps_(groups),
+      traces_before_(groups),
+      all_gaps_(neurons.size()),
       present_traces_before_(neurons.size()),
       slow_distances_(history_.impl().slow ? neurons.size() : 0) {}
 
 void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
 std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
-
-void ReplayTargets::load(std::uint32_t position, ByteView history) {
-  ByteReader in(history);
-  if (!in.empty()) history_.load(position, in);
-}
 
 void ReplayTargets::load_factors(std::uint32_t position, const Past& past, ByteView item) {
   factors_.load(position, item, RoundFactors::count(model_, past.base_step, past.step));
@@ -43,54 +40,59 @@ double ReplayTargets::trace_at(std::uint32_t position, const Gap* gap, double no
                                 std::max(0.0, now - gap[-1].end) * exponents()[position]);
 }
 
-void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes) {
-  const auto first = static_cast<std::uint32_t>(neurons_.size() * part / gaps_.size());
-  const auto end = static_cast<std::uint32_t>(neurons_.size() * (part + 1) / gaps_.size());
+void ReplayTargets::take(std::size_t group, const PartSpikes& spikes, const NeededSpikes* only) {
+  const auto first = static_cast<std::uint32_t>(neurons_.size() * group / gaps_.size());
+  const auto end = static_cast<std::uint32_t>(neurons_.size() * (group + 1) / gaps_.size());
   std::vector<Step> steps;
   std::size_t size = 0;
   for (std::uint32_t position = first; position < end; ++position) {
-    if (!needed.empty()) history_.keep_only(position, needed);
     spikes.read(neurons_[position], steps);
-    size += history_.impl().past[position].steps.size() + steps.size() + 2;
+    size += (only != nullptr ? only->count(position) : history_.impl().past[position].steps.size()) +
+            steps.size() + 2;
   }
   const std::optional<SlowTraces>& slow = history_.impl().slow;
-  if (traces_before_[part].size() < size) {
-    gaps_[part] = LargeArray<Gap>((size + size / 8) * (slow ? 2 : 1));
-    traces_before_[part] = LargeArray<double>(size + size / 8);
+  if (traces_before_[group].size() < size) {
+    gaps_[group] = {};
+    gaps_[group] = LargeArray<Gap>((size + size / 8) * (slow ? 2 : 1));
+    traces_before_[group] = LargeArray<double>(size + size / 8);
   }
-  Gap* next = gaps_[part].data();
-  const auto add_spike = [&](Step step, double trace) {
-    next[-1].end = step;
-    *next++ = {Gap::never, trace};
-  };
+  Gap* next = gaps_[group].data();
 
   for (std::uint32_t position = first; position < end; ++position) {
     const PastSpikes& past = history_.impl().past[position];
-    TargetGaps& target = targets_[position];
+    const auto add_spike = [&](std::size_t nth) {
+      // No synapse asks for the traces that the history has forgotten.
+      const std::size_t later = past.steps.size() - 1 - nth;
+      next[-1].end = past.steps[nth];
+      if (slow) next[size - 1] = {slow->of(position)[nth]};
+      *next++ = {Gap::never, later < past.traces.size() ? past.traces[past.traces.size() - 1 - later] : 1};
+    };
     Gap* const oldest = next + 1;
     *next++ = {0, 0};
     *next++ = {Gap::never, 0};
-    target.before.fill(0);
-    std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), target.before.size()),
-                target.before.begin());
-    // No synapse asks for the traces that the history has forgotten.
-    const std::size_t untraced = past.steps.size() - past.traces.size();
-    for (std::size_t i = 0; i < past.steps.size(); ++i) {
-      add_spike(static_cast<Step>(past.steps[i]), i < untraced ? 1 : past.traces[i - untraced]);
+    if (only != nullptr) {
+      only->for_each(position, add_spike);
+    } else {
+      for (std::size_t nth = 0; nth < past.steps.size(); ++nth) add_spike(nth);
     }
+    TargetGaps& target = targets_[position];
     target.present = next - 1;
+    target.before.fill(0);
+    const Gap* ended = target.present;
+    for (auto step = target.before.begin(); step != target.before.end() && ended != oldest; ++step)
+      *step = static_cast<std::int32_t>((--ended)->end);
     spikes.read(neurons_[position], steps);
     for (const Step step : steps) {
       history_.add(position, step);
-      add_spike(step, past.traces.back());
+      add_spike(past.steps.size() - 1);
     }
+    all_gaps_[position] = {oldest, next};
 
     if (slow) {
       slow_distances_[position] = size;
-      for (Gap* beside = oldest + size; const double trace : slow->of(position)) *beside++ = {trace};
       next[size - 1] = {};
     }
-    double* before = &traces_before_[part][oldest - gaps_[part].data()];
+    double* before = &traces_before_[group][oldest - gaps_[group].data()];
     present_traces_before_[position] = before + (target.present - oldest);
     *before = 0;
     for (const Gap* gap = oldest; gap + 1 != next; ++gap, ++before) {

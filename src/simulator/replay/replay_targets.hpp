@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/dynamics/learning/synapses.hpp"
+#include "simulator/replay/part_spikes.hpp"
 #include "simulator/replay/replayed_rounds.hpp"
 #include "spikemux/large_array.hpp"
 #include "spikemux/replay.hpp"
@@ -24,7 +25,7 @@ struct alignas(16) Gap {
   double trace = 0;
 };
 
-/// Some neurons, by position. They come in parts, which different workers may change at the same time.
+/// Some neurons, by position. They come in groups, which different workers may change at the same time.
 class ReplayTargets {
  public:
   /// Leads to one neuron's gaps, which begin with the oldest spike that a synapse may ask about.
@@ -34,17 +35,16 @@ class ReplayTargets {
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
   };
 
-  /// At step 0. Keeps `model` and `neurons`.
-  ReplayTargets(const Model& model, std::span<const SourceId> neurons, std::size_t parts);
+  /// Keeps the first three. The history is of those neurons, and gets the spikes that are taken.
+  ReplayTargets(const Model& model, std::span<const SourceId> neurons, SpikeHistory& history,
+                std::size_t groups);
 
-  /// Takes StoredNeuron::history.
-  void load(std::uint32_t position, ByteView history);
   /// Takes a neuron's item of `past.step`, if it has learning synapses and the model has_normalization().
   void load_factors(std::uint32_t position, const Past& past, ByteView item);
-  /// Before the parts take the spikes of these steps, which lie in one phase.
+  /// Before the groups take the spikes of a part with these steps.
   void begin(Interval steps, Step last_of_stage);
-  /// Forgets the earlier spikes outside `needed`, and takes the next.
-  void take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes);
+  /// Makes gaps of the part's spikes, and of the earlier ones: of all, or `only` those.
+  void take(std::size_t group, const PartSpikes& spikes, const NeededSpikes* only = nullptr);
 
   /// Makes a table of decays if the targets allow one, which pays from about a million deliveries.
   void tabulate_decays();
@@ -58,6 +58,8 @@ class ReplayTargets {
   /// Both by position.
   std::span<const TargetGaps> gaps() const { return targets_; }
   std::span<const double> exponents() const;
+  /// All of one neuron's, from the one that its oldest spike ends.
+  std::span<const Gap> gaps_of(std::uint32_t position) const { return all_gaps_[position]; }
   /// See SpikeHistory::Impl::decays().
   std::span<const double> decays() const { return decays_; }
   /// At the start of one of that target's gaps, without the spikes of that very step.
@@ -76,11 +78,12 @@ class ReplayTargets {
   RoundFactors factors_;
   std::vector<SynapseTypeSpec> types_;
   std::vector<ReplayedRounds> rounds_;  // by type
-  SpikeHistory history_;
+  SpikeHistory& history_;
   // Synapses read both at random, so small pages would cost a page walk for each.
   LargeArray<TargetGaps> targets_;
-  std::vector<LargeArray<Gap>> gaps_;              // by part
-  std::vector<LargeArray<double>> traces_before_;  // by part and gap
+  std::vector<LargeArray<Gap>> gaps_;              // by group
+  std::vector<LargeArray<double>> traces_before_;  // by group and gap
+  std::vector<std::span<const Gap>> all_gaps_;
   std::vector<const double*> present_traces_before_;
   std::vector<std::size_t> slow_distances_;
   std::span<const double> decays_;

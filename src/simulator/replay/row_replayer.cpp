@@ -17,10 +17,10 @@ constexpr std::size_t usual_source_gaps = 1 << 16;
 
 void RowReplayer::add(const LearningRow& row) {
   if (model_.synapse_types[row.type].transmitter)
-    return modulated_.try_emplace(row.type, model_, sources_, targets_, spikes_, row.type)
+    return modulated_.try_emplace(row.type, model_, *modulations_.find(row.type), targets_, spikes_, row.type)
         .first->second.replay(row);
   KnownSource known = known_[row.source % replay_window];
-  if (known.source != row.source || row.type != type_) known = know(row.type, row.source);
+  if (known.source != row.source || row.type != type_) known = know(row);
   if (known.first_gap == 0) return targets_.rounds(row.type).pass_all(row);
   const Gap* const source = &source_gaps_[known.first_gap];
   const ReplayTargets::TargetGaps* const gaps = targets_.gaps().data();
@@ -36,11 +36,18 @@ void RowReplayer::add(const LearningRow& row) {
   }
 }
 
+const SourceTrace& RowReplayer::trace_after(const LearningRow& row) const {
+  return model_.synapse_types[row.type].transmitter ? modulated_.at(row.type).trace_after()
+                                                    : traces_after_[row.source % replay_window];
+}
+
 void RowReplayer::admit_waiting() {
   admit(type_, model_.step_ms, targets_, {waiting_.data(), std::exchange(waiting_count_, 0)}, lanes_);
 }
 
-RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
+RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
+  const SynapseType type = row.type;
+  const SourceId source = row.source;
   spikes_.read(source, steps_);
   const std::size_t gaps = steps_.size() + 2;
   if (type != type_ || used_gaps_ + gaps > lanes_.fallen_distance) {
@@ -56,7 +63,7 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
     lanes_.fallen_distance = std::max(std::min(usual_source_gaps, 2 * lanes_.fallen_distance + 512), gaps);
     source_gaps_.resize(lanes_.fallen_distance * (declared_ ? 2 : 1));
   }
-  const SourceTrace& trace = sources_.trace(type, source);
+  SourceTrace& trace = traces_after_[source % replay_window] = *row.trace;
   const auto first_gap = static_cast<std::uint32_t>(used_gaps_ + 1);
   if (!steps_.empty()) {
     source_gaps_[used_gaps_++] = {static_cast<double>(trace.last_step)};
@@ -66,7 +73,7 @@ RowReplayer::KnownSource RowReplayer::know(SynapseType type, SourceId source) {
   return known_[source % replay_window] = {source, steps_.empty() ? 0 : first_gap};
 }
 
-void RowReplayer::add_declared_gaps(SourceTrace trace) {
+void RowReplayer::add_declared_gaps(SourceTrace& trace) {
   for (const Step step : steps_) batch_.add(targets_.type(type_), step, trace);
   for (const Arrival& arrival : batch_.advance_all()) {
     const auto [first, second] = declared_->fallen(*arrival.before, arrival.step);
@@ -75,7 +82,7 @@ void RowReplayer::add_declared_gaps(SourceTrace trace) {
   }
 }
 
-void RowReplayer::add_source_gaps(SourceTrace trace) {
+void RowReplayer::add_source_gaps(SourceTrace& trace) {
   const StdpTraceRule rule = *rule_;
   decays_.resize(steps_.size());
   double* exponents = decays_.data();

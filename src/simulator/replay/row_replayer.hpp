@@ -10,17 +10,23 @@
 
 namespace spikemux::sim {
 
-/// One worker's replay of one SpikeTrains. The targets must have taken those spikes, and the sources must not
-/// have passed them yet.
+/// One worker's replay of one part. The targets and the modulations must have taken its spikes, and the rows'
+/// traces must not have passed them yet.
 class RowReplayer {
  public:
   /// Keeps all four references.
-  RowReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
-              const SpikeTrains& spikes)
-      : model_(model), sources_(sources), targets_(targets), spikes_(spikes) {}
+  RowReplayer(const Model& model, const Modulations& modulations, const ReplayTargets& targets,
+              const PartSpikes& spikes)
+      : model_(model), modulations_(modulations), targets_(targets), spikes_(spikes) {}
 
+  /// If not, the source's rows of that type need not be added.
+  bool may_change(SynapseType type, SourceId source) const {
+    return spikes_.may_fire(source) || targets_.rounds(type).any() || model_.synapse_types[type].transmitter;
+  }
   /// Changes the row's weights, by the next finish() at the latest.
   void add(const LearningRow& row);
+  /// For the row that was added last: its trace after the part's spikes.
+  const SourceTrace& trace_after(const LearningRow& row) const;
   void finish();
 
  private:
@@ -30,16 +36,16 @@ class RowReplayer {
     std::uint32_t first_gap = 0;  ///< 0 if it has none.
   };
 
-  KnownSource know(SynapseType type, SourceId source);
-  /// Of the spikes in steps_.
-  void add_source_gaps(SourceTrace trace);
-  void add_declared_gaps(SourceTrace trace);
+  KnownSource know(const LearningRow& row);
+  /// Both pass the spikes in steps_ through the trace.
+  void add_source_gaps(SourceTrace& trace);
+  void add_declared_gaps(SourceTrace& trace);
   void admit_waiting();
 
   const Model& model_;
-  const ReplaySources& sources_;
+  const Modulations& modulations_;
   const ReplayTargets& targets_;
-  const SpikeTrains& spikes_;
+  const PartSpikes& spikes_;
 
   std::map<SynapseType, ModulatedReplayer> modulated_;
   SynapseType type_ = 0;  // of all that wait
@@ -52,6 +58,7 @@ class RowReplayer {
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits. See Lanes::fallen_distance.
   std::size_t used_gaps_ = 0;
   std::vector<KnownSource> known_ = std::vector<KnownSource>(replay_window);
+  std::vector<SourceTrace> traces_after_ = std::vector<SourceTrace>(replay_window);  // like those
   std::vector<Step> steps_;
   std::vector<double> decays_;
   TraceBatch batch_{model_.step_ms};

@@ -59,11 +59,16 @@ struct IndividualParameter {
 struct SynapseTypeSpec {
   /// With the parameters that hold in that step, and no schedule.
   SynapseTypeSpec in_step(Step step) const {
-    SynapseTypeSpec now = *this;
-    for (const RulePhase& phase : std::exchange(now.schedule, {})) {
-      if (phase.start < step) now.model = phase.model;
-    }
-    return now;
+    // The binding fails to compile once a member is added, which would have to be copied here.
+    const auto& [its_name, first_model, phases, rounds, its_transmitter, parameters, silent] = *this;
+    const auto next = std::ranges::lower_bound(phases, step, {}, &RulePhase::start);
+    return {its_name,
+            next == phases.begin() ? first_model : next[-1].model,
+            {},
+            rounds,
+            its_transmitter,
+            parameters,
+            silent};
   }
 
   /// The first step from `first` on that has a round of normalization, or ends a phase. Past max_step if

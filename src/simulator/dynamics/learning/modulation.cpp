@@ -51,7 +51,7 @@ double marked(double weight, WeightRange range) {
 }
 
 std::uint64_t Modulation::next_catch_up(const SynapseTypeSpec& type, Step first) {
-  return std::min((std::uint64_t{first} + period - 1) / period * period, type.next_change(first));
+  return std::min(end_of_period(first), type.next_change(first));
 }
 
 std::vector<Step> Modulation::catch_ups(const SynapseTypeSpec& type, Interval steps) {

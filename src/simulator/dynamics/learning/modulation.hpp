@@ -42,6 +42,10 @@ class Modulation {
   /// At step 0.
   explicit Modulation(double level) : level_(level) {}
 
+  /// The first step from `first` on that ends a period.
+  static std::uint64_t end_of_period(Step first) {
+    return (std::uint64_t{first} + period - 1) / period * period;
+  }
   /// The first step from `first` on after which the type's synapses are caught up: for the period, for a
   /// round of normalization, or for a new phase.
   static std::uint64_t next_catch_up(const SynapseTypeSpec& type, Step first);
@@ -136,6 +140,7 @@ class Modulations {
   bool any() const { return !by_type_.empty(); }
   /// Null for any other type.
   const Modulation* find(SynapseType type) const;
+  Modulation* find(SynapseType type) { return by_type_.contains(type) ? &by_type_.at(type) : nullptr; }
   auto begin() { return by_type_.begin(); }
   auto end() { return by_type_.end(); }
 

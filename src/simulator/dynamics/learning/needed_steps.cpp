@@ -14,7 +14,7 @@ void NeededSteps::add(std::span<const SourceTrace> traces, Step horizon) {
     if (trace.first == 0) continue;
     if (std::uint64_t{trace.last_step} + horizon >= undelivered_) {
       open_from_ = std::min(open_from_, trace.last_step);
-    } else {
+    } else if (trace.last_step + horizon > kept_until_) {
       add_window({trace.last_step, trace.last_step + horizon});
     }
   }
@@ -31,10 +31,10 @@ void NeededSteps::add_window(Interval window) {
 }
 
 std::vector<Interval> NeededSteps::ranges() const {
-  std::vector<Interval> ranges;
+  std::vector<Interval> ranges = {{0, kept_until_}};
   const auto append = [&](Interval window) {
     window.first -= std::min(window.first, longest_delay_);  // a synapse sees its target's spikes late
-    if (ranges.empty() || ranges.back().last < window.first) return ranges.push_back(window);
+    if (ranges.back().last < window.first) return ranges.push_back(window);
     ranges.back().last = std::max(ranges.back().last, window.last);
   };
   for (const auto& [key, window] : windows_) {

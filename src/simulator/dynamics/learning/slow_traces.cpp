@@ -5,6 +5,19 @@
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// From the trace before one spike to that before the next.
+struct SlowRule {
+  double next(double trace, double steps) const {
+    return HWY_NAMESPACE::decayed(counting == Counting::nearest ? 1 : trace + 1, steps * exponent);
+  }
+
+  double exponent;
+  Counting counting;
+};
+
+}  // namespace
 
 bool has_slow_traces(const Model& model) {
   return std::ranges::any_of(model.projections, [&](const Projection& each) {
@@ -20,8 +33,8 @@ SlowTraces::SlowTraces(const Model& model, std::span<const SourceId> neurons)
 
 void SlowTraces::add(std::uint32_t index, double steps) {
   std::vector<double>& own = all_[index];
-  const double after_last = own.empty() || countings_[index] == Counting::nearest ? 1 : own.back() + 1;
-  own.push_back(own.empty() ? 0 : HWY_NAMESPACE::decayed(after_last, steps * exponents_[index]));
+  append_tightly(own,
+                 own.empty() ? 0 : SlowRule{exponents_[index], countings_[index]}.next(own.back(), steps));
   copy_newest(index);
 }
 
@@ -36,16 +49,39 @@ void SlowTraces::copy_newest(std::uint32_t index) {
     newest_[nth * all_.size() + index] = own[own.size() - 1 - nth];
 }
 
-void SlowTraces::save(std::uint32_t index, ByteWriter& out) const {
-  out.raw(std::as_bytes(std::span(all_[index])));
+/// Runs come after their rule, since a branch may have another.
+void SlowTraces::save(std::uint32_t index, std::span<const std::int32_t> steps,
+                      std::span<const double> traces, bool in_runs, ByteWriter& out) const {
+  if (!in_runs) return out.raw(std::as_bytes(traces));
+  const SlowRule rule = {exponents_[index], countings_[index]};
+  out.put(rule.exponent);
+  out.varint(rule.counting == Counting::nearest ? 1 : 0);
+  for (std::size_t first = 0, end = 1; first < traces.size(); first = end++) {
+    while (end < traces.size() && rule.next(traces[end - 1], steps[end] - steps[end - 1]) == traces[end])
+      ++end;
+    out.put(traces[first]);
+    out.varint(end - first - 1);
+  }
 }
 
-void SlowTraces::load(std::uint32_t index, std::size_t spikes, ByteReader& in) {
-  std::vector<double> traces(spikes);
-  for (double& trace : traces) {
-    trace = in.get<double>();
-    if (!(trace >= 0 && trace < infinity)) throw FormatError("a neuron's slow trace is out of range");
+void SlowTraces::load(std::uint32_t index, std::span<const std::int32_t> steps, bool in_runs,
+                      ByteReader& in) {
+  SlowRule rule = {};
+  if (in_runs) rule = {in.get<double>(), in.varint() != 0 ? Counting::nearest : Counting::all};
+  std::vector<double> traces(steps.size());
+  std::uint64_t following = 0;
+  for (std::size_t nth = 0; nth < traces.size(); ++nth) {
+    if (following > 0) {
+      traces[nth] = rule.next(traces[nth - 1], steps[nth] - steps[nth - 1]);
+      --following;
+    } else {
+      traces[nth] = in.get<double>();
+      following = in_runs ? in.varint() : 0;
+    }
+    if (!(traces[nth] >= 0 && traces[nth] < infinity))
+      throw FormatError("a neuron's slow trace is out of range");
   }
+  if (following > 0) throw FormatError("a neuron has more slow traces than spikes");
   replace(index, std::move(traces));
 }
 

@@ -79,16 +79,35 @@ SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
   return static_cast<SynapseType>(type);
 }
 
-std::map<SynapseType, NeuronRange> traced_sources(const Model& model) {
-  std::map<SynapseType, NeuronRange> covers;
-  for (const Projection& projection : model.projections) {
-    if (!has_trace(model.synapse_types[projection.type])) continue;
-    const NeuronRange more = projection.sources;
-    NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
-    const SourceId first = std::min(cover.first, more.first);
-    cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
+SourceRanges::SourceRanges(std::vector<SourceRange> ranges) {
+  std::ranges::sort(ranges, {}, &SourceRange::first);
+  for (const SourceRange range : ranges) {
+    if (ranges_.empty() || ranges_.back().end < range.first) ranges_.push_back(range);
+    ranges_.back().end = std::max(ranges_.back().end, range.end);
   }
-  return covers;
+}
+
+bool SourceRanges::contains(SourceId source) const {
+  const auto range = std::ranges::upper_bound(ranges_, source, {}, &SourceRange::end);
+  return range != ranges_.end() && range->first <= source;
+}
+
+std::uint64_t SourceRanges::size() const {
+  std::uint64_t size = 0;
+  for (const SourceRange range : ranges_) size += range.end - range.first;
+  return size;
+}
+
+std::map<SynapseType, SourceRanges> traced_sources(const Model& model) {
+  std::map<SynapseType, std::vector<SourceRange>> lists;
+  for (const Projection& projection : model.projections) {
+    const auto [first, size] = projection.sources;
+    if (has_trace(model.synapse_types[projection.type]))
+      lists[projection.type].push_back({first, first + size});
+  }
+  std::map<SynapseType, SourceRanges> sources;
+  for (auto& [type, list] : lists) sources.emplace(type, std::move(list));
+  return sources;
 }
 
 double advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "simulator/dynamics/learning/needed_spikes.hpp"
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/branches/lineage.hpp"
@@ -65,6 +66,81 @@ double read_past_trace(ByteReader& in) {
   return trace;
 }
 
+/// The zeros before a saved list's number of traces add up from these: its traces are listed, it is partial,
+/// and its slow traces come in runs.
+constexpr unsigned zeros_if_listed = 1, zeros_if_partial = 2, zeros_if_in_runs = 4, most_zeros = 7;
+/// Fewer slow traces would not repay the head of their runs.
+constexpr std::size_t least_in_runs = 8;
+
+/// One neuron's spikes, taken out of a history.
+struct TakenSpikes {
+  PastSpikes past;
+  std::vector<double> slow;  // empty unless the history has slow traces
+};
+
+TakenSpikes take_spikes(SpikeHistory::Impl& history, std::uint32_t index) {
+  return {std::exchange(history.past[index], {}),
+          history.slow ? history.slow->take(index) : std::vector<double>()};
+}
+
+void put_spikes(SpikeHistory::Impl& history, std::uint32_t index, TakenSpikes spikes) {
+  if (history.slow) {
+    spikes.slow.resize(spikes.past.steps.size());
+    history.slow->replace(index, std::move(spikes.slow));
+  }
+  history.past[index] = std::move(spikes.past);
+  history.copy_newest(index);
+}
+
+/// Keeps the first `untouched` spikes, and those for which for_each_kept(keep) calls keep(nth), in their
+/// order.
+template <class ForEachKept>
+void keep_some(SpikeHistory::Impl& history, std::uint32_t index, std::size_t untouched,
+               ForEachKept for_each_kept) {
+  std::vector<std::int32_t>& steps = history.past[index].steps;
+  std::vector<double> slow = history.slow ? history.slow->take(index) : std::vector<double>();
+  std::size_t kept = untouched;
+  for_each_kept([&](std::size_t nth) {
+    if (!slow.empty()) slow[kept] = slow[nth];
+    steps[kept++] = steps[nth];
+  });
+  const bool has_changed = kept != steps.size();
+  const auto cut = [kept](auto& values) {
+    values.resize(kept);
+    if (values.capacity() > kept + kept / 2 + 64) values.shrink_to_fit();
+  };
+  cut(steps);
+  if (history.slow) {
+    cut(slow);
+    history.slow->replace(index, std::move(slow));
+  }
+  if (has_changed) history.copy_newest(index);
+}
+
+/// Both are parts of one neuron's spikes. Those with a trace are its last in `newer`, and have no gap.
+TakenSpikes united(const TakenSpikes& older, TakenSpikes newer) {
+  const std::vector<std::int32_t>&old_steps = older.past.steps, &new_steps = newer.past.steps;
+  const std::size_t first_traced = new_steps.size() - newer.past.traces.size();
+  TakenSpikes both = {{{}, std::move(newer.past.traces)}, {}};
+  const auto add = [&](const TakenSpikes& from, std::size_t nth) {
+    both.past.steps.push_back(from.past.steps[nth]);
+    if (!from.slow.empty()) both.slow.push_back(from.slow[nth]);
+  };
+  // From the last on, since a list that has only some spikes of a step has the last of them.
+  std::size_t old_left = old_steps.size();
+  for (std::size_t nth = new_steps.size(); nth-- > 0;) {
+    for (; old_left > 0 && old_steps[old_left - 1] > new_steps[nth]; --old_left) {
+      if (nth < first_traced) add(older, old_left - 1);
+    }
+    if (old_left > 0 && old_steps[old_left - 1] == new_steps[nth]) --old_left;
+    add(newer, nth);
+  }
+  while (old_left > 0) add(older, --old_left);
+  both.past.steps = {both.past.steps.rbegin(), both.past.steps.rend()};
+  both.slow = {both.slow.rbegin(), both.slow.rend()};
+  return both;
+}
+
 }  // namespace
 
 Step longest_learning_delay(const Model& model) {
@@ -94,7 +170,7 @@ std::span<const double> SpikeHistory::Impl::decays() const {
 
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   PastSpikes& all = past[index];
-  all.steps.push_back(step);
+  append_tightly(all.steps, step);
   all.traces.push_back(trace);
   const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
   keep_last(all.traces, all.steps.end() - in_reach + 1);
@@ -151,55 +227,71 @@ void SpikeHistory::prefetch_for_adding(std::span<const std::uint32_t> indices) c
 }
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
-  PastSpikes& past = impl_->past[index];
-  const auto traced = past.steps.end() - past.traces.size();
-  auto kept = past.steps.begin();
-  auto range = ranges.begin();
-  std::vector<double> slow = impl_->slow ? impl_->slow->of(index) : std::vector<double>();
-  for (auto spike = kept; spike != traced; ++spike) {
-    const auto step = static_cast<Step>(*spike);
-    while (range->last < step) ++range;
-    if (step < range->first) continue;
-    if (impl_->slow) slow[kept - past.steps.begin()] = slow[spike - past.steps.begin()];
-    *kept++ = *spike;
-  }
-  if (kept == traced) return;
-  if (impl_->slow) {
-    slow.erase(slow.begin() + (kept - past.steps.begin()), slow.begin() + (traced - past.steps.begin()));
-    impl_->slow->replace(index, std::move(slow));
-  }
-  past.steps.erase(kept, traced);
-  impl_->copy_newest(index);
+  const PastSpikes& past = impl_->past[index];
+  const std::int32_t* const steps = past.steps.data();
+  const std::size_t size = past.steps.size(), untraced = size - past.traces.size();
+  const std::size_t untouched = first_after(steps, steps + untraced, ranges.front().last) - steps;
+  if (untouched == untraced) return;
+  keep_some(*impl_, index, untouched, [&](const auto& keep) {
+    auto range = ranges.begin();
+    for (std::size_t nth = untouched; nth < size; ++nth) {
+      const auto step = static_cast<Step>(steps[nth]);
+      while (range->last < step) ++range;
+      if (step >= range->first || nth >= untraced) keep(nth);
+    }
+  });
+}
+
+void SpikeHistory::keep_only(std::uint32_t index, const NeededSpikes& needed) {
+  keep_some(*impl_, index, 0, [&](const auto& keep) { needed.for_each(index, keep); });
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
-/// The later traces follow from those. In a branch they may come from several values of tau_minus, so it puts
-/// a 0 before their number, and each after its gap. Any slow traces come last.
-void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
+/// The later traces follow from those. In a branch they may come from several values of tau_minus, so each is
+/// listed after its gap. Any slow traces come last.
+void SpikeHistory::save(std::uint32_t index, ByteWriter& out, const NeededSpikes* only) const {
   const PastSpikes& past = impl_->past[index];
-  out.varint(past.steps.size());
-  if (past.steps.empty()) return;
-  const bool lists_traces = impl_->is_branch;
-  if (lists_traces) out.varint(0);
+  const auto for_each_saved = [&](const auto& visit) {
+    if (only != nullptr) return only->for_each(index, visit);
+    for (std::size_t nth = 0; nth < past.steps.size(); ++nth) visit(nth);
+  };
+  const std::size_t spikes = only != nullptr ? only->count(index) : past.steps.size();
+  out.varint(spikes);
+  if (spikes == 0) return;
+  const bool lists_traces = impl_->is_branch, in_runs = impl_->slow && spikes >= least_in_runs;
+  const unsigned zeros = (lists_traces ? zeros_if_listed : 0) +
+                         (spikes < past.steps.size() ? zeros_if_partial : 0) +
+                         (in_runs ? zeros_if_in_runs : 0);
+  for (unsigned nth = 0; nth < zeros; ++nth) out.varint(0);
   out.varint(past.traces.size());
   out.put(past.traces.front());
+  const std::size_t first_traced = past.steps.size() - past.traces.size();
   std::int32_t previous = 0;
-  std::size_t left = past.steps.size();
-  for (const std::int32_t step : past.steps) {
-    out.varint(step - std::exchange(previous, step));
-    if (lists_traces && left < past.traces.size()) out.put(past.traces[past.traces.size() - left]);
-    --left;
-  }
-  if (impl_->slow) impl_->slow->save(index, out);
+  for_each_saved([&](std::size_t nth) {
+    out.varint(past.steps[nth] - std::exchange(previous, past.steps[nth]));
+    if (lists_traces && nth > first_traced) out.put(past.traces[nth - first_traced]);
+  });
+  if (!impl_->slow) return;
+  std::vector<std::int32_t> steps;
+  std::vector<double> slow;
+  steps.reserve(spikes);
+  slow.reserve(spikes);
+  for_each_saved([&](std::size_t nth) {
+    steps.push_back(past.steps[nth]);
+    slow.push_back(impl_->slow->of(index)[nth]);
+  });
+  impl_->slow->save(index, steps, slow, in_runs, out);
 }
 
-void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
+bool SpikeHistory::load(std::uint32_t index, ByteReader& in) {
+  const TakenSpikes before = take_spikes(*impl_, index);
   clear(index);
   const std::size_t spikes = in.count();
-  if (spikes == 0) return;
+  if (spikes == 0) return false;
   std::uint64_t traced = in.varint();
-  const bool lists_traces = traced == 0;
-  if (lists_traces) traced = in.varint();
+  unsigned zeros = 0;
+  for (; traced == 0 && zeros < most_zeros; ++zeros) traced = in.varint();
+  const bool lists_traces = (zeros & zeros_if_listed) != 0, is_partial = (zeros & zeros_if_partial) != 0;
   if (traced == 0 || traced > spikes) throw FormatError("a neuron has a wrong number of past traces");
   double trace = read_past_trace(in);
   const NewestSpikes& last = impl_->newest[index];
@@ -216,14 +308,18 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
     impl_->append(index, static_cast<std::int32_t>(step), trace);
   }
   keep_last(impl_->past[index].traces, traced);
-  if (impl_->slow) impl_->slow->load(index, spikes, in);
+  if (impl_->slow) impl_->slow->load(index, impl_->past[index].steps, (zeros & zeros_if_in_runs) != 0, in);
+  if (is_partial) put_spikes(*impl_, index, united(before, take_spikes(*impl_, index)));
+  return is_partial;
 }
 
-void SpikeHistory::clear(std::uint32_t index) {
-  impl_->past[index] = {};
-  if (impl_->slow) impl_->slow->replace(index, {});
-  impl_->copy_newest(index);
+void SpikeHistory::swap_spikes(std::uint32_t index, SpikeHistory& other) {
+  TakenSpikes own = take_spikes(*impl_, index);
+  put_spikes(*impl_, index, take_spikes(*other.impl_, index));
+  put_spikes(*other.impl_, index, std::move(own));
 }
+
+void SpikeHistory::clear(std::uint32_t index) { put_spikes(*impl_, index, {}); }
 
 std::size_t SpikeHistory::bytes() const {
   std::size_t bytes = impl_->past.size() * (2 * sizeof(double) + sizeof(EarlierSpikes) +

@@ -10,6 +10,7 @@
 
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
+#include "spikemux/placement.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -31,8 +32,23 @@ struct Arrival {
 /// Turns an individual type's arrival into that of its learning synapses that have nothing of their own.
 Arrival common_arrival(const SynapseTypeSpec& type, double step_ms, const Arrival& arrival);
 
-/// For each type with a trace, the range that covers its sources.
-std::map<SynapseType, NeuronRange> traced_sources(const Model& model);
+/// Some sources, as ranges that ascend and lie apart.
+class SourceRanges {
+ public:
+  SourceRanges() = default;
+  /// They may come in any order, and overlap.
+  explicit SourceRanges(std::vector<SourceRange> ranges);
+
+  std::span<const SourceRange> ranges() const { return ranges_; }
+  bool contains(SourceId source) const;
+  std::uint64_t size() const;
+
+ private:
+  std::vector<SourceRange> ranges_;
+};
+
+/// For each type with a trace, the sources of its projections.
+std::map<SynapseType, SourceRanges> traced_sources(const Model& model);
 void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out);
 SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace);
 
@@ -99,6 +115,8 @@ class TraceBatch {
   std::vector<SourceTrace> befores_;
 };
 
+class NeededSpikes;
+
 /// The past spikes of some neurons, as incoming STDP synapses need them.
 class SpikeHistory {
  public:
@@ -112,9 +130,14 @@ class SpikeHistory {
   void prefetch_for_adding(std::span<const std::uint32_t> indices) const;
   /// Forgets the spikes outside `ranges`, which come from NeededSteps. The neuron's trace is not changed.
   void keep_only(std::uint32_t index, std::span<const Interval> ranges);
+  void keep_only(std::uint32_t index, const NeededSpikes& needed);
 
-  void save(std::uint32_t index, ByteWriter& out) const;
-  void load(std::uint32_t index, ByteReader& in);
+  /// If `only` leaves any spike out, what it writes is *partial*.
+  void save(std::uint32_t index, ByteWriter& out, const NeededSpikes* only = nullptr) const;
+  /// Returns whether that was partial. Then the neuron also keeps those of its present spikes that are older.
+  bool load(std::uint32_t index, ByteReader& in);
+  /// With a history of the same neurons.
+  void swap_spikes(std::uint32_t index, SpikeHistory& other);
   void clear(std::uint32_t index);
   std::size_t bytes() const;
   /// bytes() and what save() writes, for one neuron that holds so many spikes.

@@ -1,22 +1,27 @@
 #include "simulator/engine/neurons/source_traces.hpp"
 
 #include <algorithm>
-#include <compare>
+#include <cstring>
+#include <functional>
 #include <utility>
 
+#include "simulator/engine/rows/row_traces.hpp"
+
 namespace spikemux::sim {
+namespace {
+
+/// A trace takes about 100 bytes on its way. A round may have a pass over all rows, so it grows with those.
+constexpr std::uint64_t least_round = 1 << 14, rows_per_trace_of_round = 32;
+
+}  // namespace
 
 double SourceTraces::predict_count(const Model& model) {
   double count = 0;
-  for (const auto& [type, sources] : traced_sources(model)) count += sources.size;
+  for (const auto& [type, sources] : traced_sources(model)) count += static_cast<double>(sources.size());
   return count;
 }
 
-SourceTraces::SourceTraces(Network& network) : network_(network) {
-  for (const auto& [type, sources] : traced_sources(network.model())) {
-    types_.push_back({type, sources});
-    for (const SynapseType row_type : network.row_types().all_of(type)) row_types_.insert(row_type);
-  }
+SourceTraces::SourceTraces(Network& network) : network_(network), types_(traced_sources(network.model())) {
   if (any()) entries_.resize(network.share().neurons().size());
 }
 
@@ -56,72 +61,104 @@ void SourceTraces::clear() {
   for (std::vector<Entry>& entries : entries_) entries.clear();
 }
 
-void SourceTraces::for_own_rows(Worker worker,
-                                const std::function<void(SynapseType, const Row&)>& visit) const {
-  for (const SynapseType type : row_types_) {
-    if (network_.blocks() == nullptr) {
-      network_.for_own_rows(worker, type, [&](const Row& row) { visit(type, row); });
-      continue;
-    }
-    const Worker workers = network_.share().workers();
-    for (std::uint32_t first_id = 0; const SourceRange range : network_.blocks()->sources(type)) {
-      const std::uint64_t size = range.end - range.first;
-      for (std::uint32_t nth = size * worker / workers; nth < size * (worker + 1) / workers; ++nth)
-        visit(type, {.id = first_id + nth, .source = range.first + nth});
-      first_id += size;
-    }
-  }
-}
-
-void SourceTraces::reset_rows(Workers& workers) {
+void SourceTraces::reset_rows(const Model& model, Workers& workers) {
   if (!any()) return;
   workers.run([&](Worker worker) {
-    for_own_rows(worker, [&](SynapseType type, const Row& row) {
-      SynapseStore& store = network_.stores()[type];
-      store.traces()[row.id] = initial_trace(store.type());
-    });
+    for (SynapseType type = 0; SynapseStore & store : network_.stores()) {
+      const SynapseType model_type = network_.row_types().model_type(type++);
+      const std::span<SourceTrace> traces = store.traces();
+      if (traces.empty() || model_type >= model.synapse_types.size()) continue;
+      std::fill(traces.begin() + traces.size() * worker / workers.size(),
+                traces.begin() + traces.size() * (worker + 1) / workers.size(),
+                initial_trace(model.synapse_types[model_type]));
+    }
   });
 }
 
-Bytes SourceTraces::list_by_type(Rank rank) const {
-  std::vector<Bytes> lists(network_.stores().size());
-  for (std::uint32_t nth = 0; nth < network_.share().size(); ++nth) {
-    const SourceId source = network_.placement().source_at(rank, nth);
-    for (const Entry& entry : entries_[network_.share().position_of(source)]) {
-      // Equal types have equal traces.
-      for (const SynapseType row_type : network_.row_types().all_of(entry.type)) {
-        ByteWriter out(lists[row_type]);
-        out.varint(row_type);
-        out.put(source);
-        write_trace(entry.type, entry.trace, out);
-      }
-    }
-  }
-  Bytes all;
-  for (Bytes& list : lists) ByteWriter(all).raw(std::exchange(list, {}));
-  return all;
+SynapseType SourceTraces::first_equal(SynapseType type) const {
+  return network_.row_types().model_type(network_.row_types().all_of(type).front());
 }
 
-void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
+void SourceTraces::restore_rows(Communicator& communicator, Workers& workers, Slices slices) {
   if (!any()) return;
-  const std::vector<Bytes> all = communicator.all_gather(Channel::main, list_by_type(communicator.rank()));
+  std::uint64_t rows = 0;
+  for (SynapseStore& store : network_.stores()) rows += store.traces().size();
+  const std::uint64_t round_size =
+      least_round +
+      all_reduce(communicator, Channel::main, {rows}, Reduction::max)[0] / rows_per_trace_of_round;
+  std::map<SynapseType, std::vector<SourceRange>> ranges;
+  for (const auto& [type, sources] : types_)
+    std::ranges::copy(sources.ranges(), std::back_inserter(ranges[first_equal(type)]));
 
-  reset_rows(workers);
-  // Rows come in the lists' order, so they only move a cursor on.
+  std::vector<Stretch> round;
+  const auto add = [&](SynapseType type, SourceRange rest) {
+    while (rest.first < rest.end) {
+      const std::size_t used = round.empty() ? 0 : round.back().end_place();
+      const auto end =
+          static_cast<SourceId>(std::min<std::uint64_t>(rest.end, rest.first + round_size - used));
+      round.push_back({type, {std::exchange(rest.first, end), end}, used});
+      if (round.back().end_place() == round_size)
+        restore_round(communicator, workers, slices, std::exchange(round, {}));
+    }
+  };
+  for (auto& [type, list] : ranges) {
+    const SourceRanges sources(std::move(list));
+    for (const SourceRange range : sources.ranges())
+      for_each_stretch(slices, range, std::bind_front(add, type));
+  }
+  if (!round.empty()) restore_round(communicator, workers, slices, round);
+}
+
+Bytes SourceTraces::list_own(Rank rank, std::span<const Stretch> round) const {
+  const Placement& placement = network_.placement();
+  Bytes list;
+  ByteWriter out(list);
+  for (const Stretch& stretch : round) {
+    const std::uint32_t end = placement.count_below(rank, stretch.sources.end);
+    for (std::uint32_t nth = placement.count_below(rank, stretch.sources.first); nth < end; ++nth) {
+      const SourceId source = placement.source_at(rank, nth);
+      const std::vector<Entry>& entries = entries_[network_.share().position_of(source)];
+      const auto entry = std::ranges::find_if(entries, [&](const Entry& each) {
+        return types_.contains(each.type) && first_equal(each.type) == stretch.type;
+      });
+      if (entry == entries.end()) continue;
+      out.varint(stretch.first_place + (source - stretch.sources.first));
+      out.put(entry->trace);
+    }
+  }
+  return list;
+}
+
+void SourceTraces::restore_round(Communicator& communicator, Workers& workers, Slices slices,
+                                 std::span<const Stretch> round) {
+  const std::vector<Bytes> lists =
+      communicator.all_gather(Channel::main, list_own(communicator.rank(), round));
+  std::vector<const std::byte*> places(round.back().end_place());
   workers.run([&](Worker worker) {
-    std::vector<ByteReader> cursors(all.begin(), all.end());
-    for_own_rows(worker, [&](SynapseType type, const Row& row) {
-      ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
-      for (ByteReader in = cursor; !in.empty(); cursor = in) {
-        const auto row_type = static_cast<SynapseType>(in.varint());
-        const auto source = in.get<SourceId>();
-        SourceTrace trace;
-        read_trace(network_.model(), in, trace);
-        const auto order = std::pair(row_type, source) <=> std::pair(type, row.source);
-        if (std::is_eq(order)) network_.stores()[type].traces()[row.id] = trace;
-        if (std::is_gteq(order)) break;
+    for (std::size_t rank = worker; rank < lists.size(); rank += workers.size()) {
+      for (ByteReader in(lists[rank]); !in.empty();) {
+        const std::uint64_t place = in.varint();
+        places.at(place) = in.raw(sizeof(SourceTrace)).data();
       }
-    });
+    }
+  });
+  workers.run([&](Worker worker) {
+    for (std::span rest = round; !rest.empty();) {
+      const std::span same(rest.begin(),
+                           std::ranges::upper_bound(rest, rest.front().type, {}, &Stretch::type));
+      rest = rest.subspan(same.size());
+      for (const SynapseType type : network_.row_types().all_of(same.front().type)) {
+        auto stretch = same.begin();
+        const auto restore = [&](SourceId source, SourceTrace& trace) {
+          while (stretch->sources.end <= source) ++stretch;
+          if (source < stretch->sources.first) return;
+          const std::byte* found = places[stretch->first_place + (source - stretch->sources.first)];
+          if (found != nullptr) std::memcpy(&trace, found, sizeof trace);
+        };
+        for_own_traces(network_, worker, type, slices, {same.front().sources.first, same.back().sources.end},
+                       restore);
+      }
+    }
   });
 }
 

@@ -5,11 +5,12 @@
 // the source, and tells the others when it loads.
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "simulator/engine/rows/network.hpp"
 #include "spikemux/prefetch.hpp"
+#include "spikemux/replay.hpp"
 
 namespace spikemux::sim {
 
@@ -38,29 +39,36 @@ class SourceTraces {
   void load(std::uint32_t position, ByteReader& in);
   void clear();
 
-  /// Gives every row its type's initial trace.
-  void reset_rows(Workers& workers);
-  /// Collective: gives every row its source's trace.
-  void restore_rows(Communicator& communicator, Workers& workers);
+  /// Gives every row the initial trace that its type has in the network's model, or in its origin's.
+  void reset_rows(const Model& model, Workers& workers);
+  /// Collective: gives the rows of these slices their sources' traces. A source without one changes no row.
+  /// They travel in rounds, so that a process never holds many for which it has no row.
+  void restore_rows(Communicator& communicator, Workers& workers, Slices slices = all_slices);
 
  private:
-  struct TypeSources {
-    SynapseType type;
-    NeuronRange sources;  // covers those of all its projections
-  };
   struct Entry {
     SynapseType type;
     SourceTrace trace;
   };
+  /// Neighbouring sources in a round.
+  struct Stretch {
+    SynapseType type;  // which stands for all that share its rows
+    SourceRange sources;
+    std::size_t first_place;  // among the round's traces
 
-  /// Those with a trace, by row type and then by source. With blocks, one stands for all of a source.
-  void for_own_rows(Worker worker, const std::function<void(SynapseType, const Row&)>& visit) const;
-  /// This process's traces, by row type and then by source.
-  Bytes list_by_type(Rank rank) const;
+    std::size_t end_place() const { return first_place + (sources.end - sources.first); }
+  };
+
+  /// The first type that has the same rows. Equal types have equal traces.
+  SynapseType first_equal(SynapseType type) const;
+  /// Collective. They come by type and then by source.
+  void restore_round(Communicator& communicator, Workers& workers, Slices slices,
+                     std::span<const Stretch> round);
+  /// This process's traces in a round, each after its place.
+  Bytes list_own(Rank rank, std::span<const Stretch> round) const;
 
   Network& network_;
-  std::vector<TypeSources> types_;
-  std::set<SynapseType> row_types_;  // which hold the synapses of types_, and may be named by no projection
+  std::map<SynapseType, SourceRanges> types_;
   std::vector<std::vector<Entry>> entries_;  // empty until a neuron's first spike
 };
 

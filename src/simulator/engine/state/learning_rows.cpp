@@ -47,24 +47,30 @@ void LearningRows::add_claims(SynapseType type) {
   }
 }
 
-void LearningRows::pass(Worker worker, const Visit& visit) {
+void LearningRows::pass(Worker worker, const Visit& visit, const Filter& filter) {
   DeliveryBatch batch;
   std::array<Spike, sources_at_once> sources;
   std::array<RowSpike, sources_at_once> rows;
   for (const SynapseType type : types_) {
     network_.for_own_rows(worker, type, [&](const Row& row) {
       rows[0] = {row};
-      if (is_in(slices_, row.source)) visit_rows(worker, type, {rows.data(), 1}, batch, visit);
+      if (is_in(slices_, row.source))
+        visit_rows(worker, type, {rows.data(), 1}, &network_.trace_of(type, row), batch, visit, filter);
     });
   }
   for (std::size_t nth = next_claim_++; nth < claims_.size(); nth = next_claim_++) {
     const Claim& claim = claims_[nth];
     for (const RowIndex* index : claim.indices) {
-      for_each_stretch(slices_, within_window(index->sources(), claim.window), [&](SourceRange rest) {
+      const SourceRange part = within_window(index->sources(), claim.window);
+      const SourceTrace* traces = &network_.trace_of(claim.type, {.source = part.first});
+      for_each_stretch(slices_, part, [&](SourceRange rest) {
         while (rest.first < rest.end) {
           const std::span some(sources.data(), std::min<std::size_t>(sources_at_once, rest.end - rest.first));
           for (Spike& spike : some) spike.source = rest.first++;
-          visit_rows(worker, claim.type, {rows.data(), index->look_up(some, 0, rows.data())}, batch, visit);
+          const std::span found(rows.data(), index->look_up(some, 0, rows.data()));
+          if (!found.empty())
+            visit_rows(worker, claim.type, found, traces + (found.front().source - part.first), batch, visit,
+                       filter);
         }
       });
     }
@@ -72,13 +78,16 @@ void LearningRows::pass(Worker worker, const Visit& visit) {
 }
 
 void LearningRows::visit_rows(Worker worker, SynapseType type, std::span<const RowSpike> rows,
-                              DeliveryBatch& batch, const Visit& visit) {
+                              const SourceTrace* traces, DeliveryBatch& batch, const Visit& visit,
+                              const Filter& filter) {
   SynapseStore& store = network_.stores()[type];
   const SynapseType model_type = network_.row_types().model_type(type);
   const AddressFormat format = store.format();
   const std::uint32_t first_target = network_.first_target(worker, type, rows);
   const std::size_t stride = store.record_bytes();
   for (const RowSpike row : rows) {
+    const SourceTrace& trace = traces[row.source - rows.front().source];
+    if (filter && !filter(model_type, row, trace)) continue;
     if (row.count > batch.size) batch.resize(row.count);
     const std::span positions(batch.positions.data(), row.count);
     const std::span delays(batch.delays.data(), row.count);
@@ -89,8 +98,7 @@ void LearningRows::visit_rows(Worker worker, SynapseType type, std::span<const R
       positions[i] = first_target + format.target_of(address);
       delays[i] = format.delay_of(address);
     }
-    visit({model_type, row.source, positions, delays, store.learned(row.first),
-           store.type().transmitter ? &network_.trace_of(type, row) : nullptr});
+    visit({model_type, row.source, positions, delays, store.learned(row.first), &trace});
   }
 }
 

@@ -14,6 +14,8 @@ namespace spikemux::sim {
 class LearningRows {
  public:
   using Visit = std::function<void(const LearningRow&)>;
+  /// Says whether a row is wanted, before its synapses are read. It gets the model's type.
+  using Filter = std::function<bool(SynapseType, const Row&, const SourceTrace&)>;
 
   /// Of all learning types of the model, or `only` one.
   LearningRows(Network& network, Slices slices, std::optional<SynapseType> only = {});
@@ -21,7 +23,7 @@ class LearningRows {
   /// Before each pass but the first.
   void rewind() { next_claim_ = 0; }
   /// All workers together see each learning synapse of the slices once.
-  void pass(Worker worker, const Visit& visit);
+  void pass(Worker worker, const Visit& visit, const Filter& filter = {});
 
  private:
   /// One window's rows of some blocks.
@@ -33,8 +35,9 @@ class LearningRows {
   };
 
   void add_claims(SynapseType type);
-  void visit_rows(Worker worker, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch,
-                  const Visit& visit);
+  /// `traces` are by source, from that of the first row on.
+  void visit_rows(Worker worker, SynapseType type, std::span<const RowSpike> rows, const SourceTrace* traces,
+                  DeliveryBatch& batch, const Visit& visit, const Filter& filter);
 
   Network& network_;
   Slices slices_;

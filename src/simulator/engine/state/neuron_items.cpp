@@ -1,5 +1,6 @@
 #include "simulator/engine/state/neuron_items.hpp"
 
+#include "simulator/engine/state/history_trim.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/engine/state/weight_replay.hpp"
 
@@ -26,6 +27,11 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, Bri
   saved_volleys_.reset();
   if (keeps_spikes_ && now - std::min(now, network_.longest_delay()) >= sums_loaded_at_)
     saved_volleys_ = neurons_.in_flight().list(now);
+  saved_spikes_.reset();
+  if (slices != all_slices && neurons_.history() != nullptr) {
+    saved_spikes_.emplace(*neurons_.history(), NeededSpikes::usually_silent_before(network_.model(), now));
+    add_silent_rows(network_.model(), network_, workers_, slices, *saved_spikes_);
+  }
   const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     save_neuron(worker, index, weights, items, brief);
   };
@@ -33,6 +39,7 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, Bri
   read_learned_weights(network_, workers_, save, slices, &list_room_);
   if (slices == all_slices) list_room_ = {};
   saved_volleys_.reset();
+  saved_spikes_.reset();
   bool is_exact = true;
   for (Scratch& scratch : scratch_) {
     scratch.tile_input.clear();
@@ -69,7 +76,8 @@ void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<cons
   }
   neurons_.traces().save(position, out);
   network_.modulations().save(network_.model(), neuron, out);
-  if (network_.keeps_spikes(position)) neurons_.history()->save(position, out);
+  if (network_.keeps_spikes(position))
+    neurons_.history()->save(position, out, saved_spikes_ ? &*saved_spikes_ : nullptr);
   if (network_.learning_onto(position) > 0 && has_factors_) factors_.save(position, out);
   if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
   individual_.save(position, out);
@@ -105,7 +113,8 @@ void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<doub
   neurons_.traces().load(position, in);
   network_.modulations().load(network_.model(), neuron,
                               Modulations::take_stored(network_.model(), neuron, in));
-  if (network_.keeps_spikes(position)) neurons_.history()->load(position, in);
+  if (network_.keeps_spikes(position) && neurons_.history()->load(position, in) && brief == nullptr)
+    throw FormatError("a neuron's whole state lacks some of its past spikes");
   if (network_.learning_onto(position) > 0 && has_factors_)
     factors_.load(position, in.raw(RoundFactors::stored_bytes(in.rest())));
   individual_.load(position, in);

@@ -4,10 +4,14 @@
 // and its history. If its spikes in flight follow, they stand for all pending input, and there are no sums. A
 // brief item has no weights, and BriefInput for its sums. One with only some slices serves a replay, and has
 // no sums. Both end with any RoundFactors. A whole item ends with any own traces of the synapses onto it.
+//
+// The old spikes of a history go with the weights that wait for them. So an item has only those of its
+// slices, and a replay brings the others.
 #pragma once
 
 #include <atomic>
 
+#include "simulator/dynamics/learning/needed_spikes.hpp"
 #include "simulator/engine/neurons/neurons.hpp"
 #include "simulator/engine/state/brief_input.hpp"
 #include "simulator/engine/state/individual_synapses.hpp"
@@ -53,7 +57,8 @@ class NeuronItems {
   bool saves_link_ = false;
   std::atomic<Step> sums_loaded_at_ = 0;  // the spikes before that step are not known
   std::optional<std::vector<Volley>> saved_volleys_;
-  std::vector<Scratch> scratch_;  // by worker
+  std::optional<NeededSpikes> saved_spikes_;  // unless all slices are saved
+  std::vector<Scratch> scratch_;              // by worker
   LargeArray<double> list_room_;
 };
 

@@ -33,7 +33,7 @@ class RewiredItems {
   std::vector<const Projection*> thinned_;  // the learning ones that have lost pairs
   std::optional<Wiring> old_wiring_;        // of the learning synapses, if any have gone
   std::optional<Wiring> new_wiring_;        // likewise, or else of those that have woken
-  std::map<SynapseType, NeuronRange> traced_;
+  std::map<SynapseType, SourceRanges> traced_;
   std::vector<bool> was_dormant_;  // by type
   std::vector<bool> kept_spikes_;  // These two are beside the neurons, or empty.
   std::vector<bool> keeps_spikes_;

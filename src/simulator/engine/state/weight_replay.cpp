@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
+#include "simulator/engine/rows/row_traces.hpp"
 #include "simulator/engine/state/brief_input.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
@@ -11,12 +12,16 @@
 #include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/given_weights.hpp"
-#include "simulator/replay/phases.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
 namespace spikemux::sim {
 namespace {
+
+/// With so many synapses for each past spike, a gap for every one of those takes little room and time.
+constexpr std::uint64_t synapses_per_gap = 64;
+/// A shorter row is read sooner than its source is looked up.
+constexpr std::uint32_t long_row = 16;
 
 std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t index) {
   return network.share().first_position(worker) + index;
@@ -52,42 +57,17 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
   return weights;
 }
 
-/// Collective. A source's traces are in its own item, and every process needs them.
-void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
-               const Past& past, ReplaySources& sources, ReplayTargets& targets,
-               LargeArray<double>& list_room) {
-  std::vector<Bytes> buffers(workers.size());
-  std::vector<Bytes> presents(workers.size());
-  std::vector<Bytes> traces(workers.size());
-  const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-    const std::uint32_t position = position_of(network, worker, index);
-    const SourceId neuron = network.share().neurons()[position];
-    past.base->read(neuron, buffers[worker]);
-    const StoredNeuron stored(model, neuron, buffers[worker]);
-    if (past.has_stayed && past.has_stayed(neuron)) {
-      past.present->read(neuron, presents[worker]);
-      ByteReader in(presents[worker]);
-      read_weight_list(in, weights);
-    } else {
-      stored.copy_weights(weights);
-    }
-    targets.load(position, stored.history);
-    sources.modulations().load(model, neuron, stored.modulations);
-    if (stored.traces.empty() || !is_in(past.stored & past.needed, neuron)) return;
-    ByteWriter(traces[worker]).put(neuron);
-    ByteWriter(traces[worker]).raw(stored.traces);
-  };
-  write_learned_weights(network, workers, load, past.stored, &list_room);
-  if (past.base_step == past.step && past.needed == all_slices) return;  // Else a later stage needs them.
-  share_modulations(model, network.placement(), communicator, sources.modulations());
-  Bytes own;
-  for (const Bytes& part : traces) ByteWriter(own).raw(part);
-  const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
+/// Calls visit(position) for each of this process's neurons, on its worker.
+template <class Visit>
+void for_each_position(const Network& network, Workers& workers, const Visit& visit) {
   workers.run([&](Worker worker) {
-    for (std::size_t rank = worker; rank < all.size(); rank += workers.size()) {
-      for (ByteReader in(all[rank]); !in.empty();) sources.load(in.get<SourceId>(), in);
-    }
+    for (std::uint32_t index = 0; index < network.share().of_worker(worker).size(); ++index)
+      visit(position_of(network, worker, index));
   });
+}
+
+void load_history(const StoredNeuron& stored, std::uint32_t position, SpikeHistory& history) {
+  if (ByteReader in(stored.history); !in.empty()) history.load(position, in);
 }
 
 void load_factors(Network& network, Workers& workers, const Past& past, ReplayTargets& targets) {
@@ -137,72 +117,185 @@ bool acts_on(const Model& model, SourceId source, Slices needed) {
          std::ranges::count(model.synapse_types, source, &SynapseTypeSpec::transmitter) > 0;
 }
 
-void WeightReplay::run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
+void WeightReplay::run_stage(Communicator& communicator, const Past& past, SpikeHistory& history,
                              bool are_first) {
   step_ = past.step;
-  const Model& model = model_until(step_, network.model());
-  // All stages have one model, since a branch begins with a whole checkpoint.
+  const Model& model = model_until(step_, network_.model());
   const bool is_first = past.base == nullptr || (past.needed & ~past.stored) == 0;
-  ReplaySources sources = is_first ? ReplaySources(model) : std::move(sources_.value());
-  sources_.reset();
-  const bool is_last = past.needed == all_slices;
-  ReplayTargets targets(model, network.share().neurons(), workers.size());
+  if (is_first) begin(model, history);
+  Stages& stages = stages_.value();
   if (past.base != nullptr) {
-    load_base(model, network, communicator, workers, past, sources, targets, list_room_);
-  } else if (!are_first || &model != &network.model()) {
-    draw_first_weights(model, network, workers);
+    load_base(communicator, past);
+  } else if (!are_first || &model != &network_.model()) {
+    draw_first_weights(model, network_, workers_);
   }
+  ReplayTargets targets(model, network_.share().neurons(), stages.history, workers_.size());
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
-    load_factors(network, workers, past, targets);
-  is_first ? shortcuts_.begin(network, workers, past) : shortcuts_.go_on(network, workers, past.shortcuts);
-  if (is_last && past.shortcuts.empty()) list_room_ = {};
-  LearningRows rows(network, past.needed);
-  std::vector<Interval> needed;
-  while (const SpikeTrains* all = past.next_spikes()) {
+    load_factors(network_, workers_, past, targets);
+  Shortcuts& shortcuts = stages.shortcuts;
+  is_first ? shortcuts.begin(network_, workers_, past) : shortcuts.go_on(network_, workers_, past.shortcuts);
+  const bool is_last = past.needed == all_slices;
+  if (is_last && past.shortcuts.empty()) stages.list_room = {};
+  LearningRows rows(network_, past.needed);
+  while (const SpikeTrains* trains = past.next_spikes()) {
     targets.tabulate_decays();
-    for (const auto& spikes : cut_into_phases(model, *all)) {
-      sources.begin(*spikes);
-      targets.begin(spikes->steps(), past.step);
-      workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
-      workers.run([&](Worker worker) {
-        RowReplayer replayer(model, sources, targets, *spikes);
-        rows.pass(worker, [&](const LearningRow& row) { shortcuts_.add_rest(row, replayer); });
-        replayer.finish();
-      });
-      rows.rewind();
-      if (spikes->steps().last < past.step || !is_last) needed = sources.pass(*spikes, past.needed, workers);
-    }
-    shortcuts_.arrive_at(all->steps().last, network, workers, list_room_);
+    PartSpikes spikes(model.synapse_types, *trains);
+    do replay_part(past, spikes, rows, targets);
+    while (spikes.go_on());
+    shortcuts.arrive_at(trains->steps().last, network_, workers_, stages.list_room);
   }
-  if (!is_last) return void(sources_.emplace(std::move(sources)));
-  list_room_ = {};
-  shortcuts_ = {};
+  if (!is_last) return;
+  for_each_position(network_, workers_, [&](std::uint32_t position) {
+    if (network_.keeps_spikes(position)) history.swap_spikes(position, stages.history);
+  });
+  stages_.reset();
 }
 
-void WeightReplay::make_whole(Network& network, Communicator& communicator, Workers& workers,
-                              ItemReader& brief, ItemWriter& whole) const {
-  const Model& model = model_until(step_, network.model());
-  const SumKeys keys = network.model().sum_keys;
-  const bool has_factors = has_normalization(model);
-  const WholeInput input(model, &model == &network.model() ? keys : keys.of_origin(), network, communicator,
-                         workers, brief, step_);
-  read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-    const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
-    Bytes without;
-    brief.read(neuron, without);
-    if (has_factors && !weights.empty()) without.resize(without.size() - RoundFactors::stored_bytes(without));
-    ByteReader in(without);
-    read_weight_list(in, {});
-    Bytes item;
-    ByteWriter out(item);
-    out.array(weights);
-    ByteReader past_state(without);
-    take_weights_and_state(model, neuron, past_state);
-    out.raw(in.raw(in.rest().size() - past_state.rest().size()));
-    input.copy(neuron, weights, in, out);
-    out.raw(in.rest());
-    whole.add(neuron, item);
+void WeightReplay::begin(const Model& model, SpikeHistory& history) {
+  stages_.reset();
+  for_each_position(network_, workers_, [&](std::uint32_t position) { history.clear(position); });
+  stages_.emplace(model, network_.share().neurons());
+  traces_.reset_rows(model, workers_);
+  if (is_heard_.empty()) find_heard_sources();
+}
+
+void WeightReplay::find_heard_sources() {
+  const auto neurons = static_cast<SourceId>(network_.model().neurons());
+  is_heard_.resize(neurons);
+  for (SynapseType type = 0; type < network_.stores().size(); ++type) {
+    if (!learns(network_.stores()[type].type())) continue;
+    if (network_.blocks() != nullptr) {
+      for (const SourceRange range : network_.blocks()->sources(type))
+        std::fill(is_heard_.begin() + range.first, is_heard_.begin() + range.end, true);
+      continue;
+    }
+    for (Worker worker = 0; worker < (network_.geometry().shares_rows ? 1 : workers_.size()); ++worker)
+      network_.exchange().for_each_row(worker, type, [&](const Row& row) { is_heard_[row.source] = true; });
+  }
+  for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
+    if (network_.keeps_spikes(position)) is_heard_[network_.share().neurons()[position]] = true;
+  }
+  for (const SynapseTypeSpec& type : network_.model().synapse_types) {
+    if (type.transmitter) is_heard_[*type.transmitter] = true;
+  }
+}
+
+void WeightReplay::load_base(Communicator& communicator, const Past& past) {
+  Stages& stages = stages_.value();
+  const Model& model = stages.model;
+  const Slices beginning = past.stored & past.needed;
+  std::vector<Bytes> buffers(workers_.size());
+  std::vector<Bytes> presents(workers_.size());
+  const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    const std::uint32_t position = position_of(network_, worker, index);
+    const SourceId neuron = network_.share().neurons()[position];
+    past.base->read(neuron, buffers[worker]);
+    const StoredNeuron stored(model, neuron, buffers[worker]);
+    if (past.has_stayed && past.has_stayed(neuron)) {
+      past.present->read(neuron, presents[worker]);
+      const StoredNeuron present(model, neuron, presents[worker]);
+      present.copy_weights(weights);
+      load_history(present, position, stages.history);  // for the old spikes, which the base lacks
+    } else {
+      stored.copy_weights(weights);
+    }
+    load_history(stored, position, stages.history);
+    stages.modulations.load(model, neuron, stored.modulations);
+    if (ByteReader in(stored.traces); !in.empty() && is_in(beginning, neuron)) traces_.load(position, in);
+  };
+  write_learned_weights(network_, workers_, load, past.stored, &stages.list_room);
+  if (past.base_step == past.step && past.needed == all_slices) return;  // Else a later stage needs them.
+  share_modulations(model, network_.placement(), communicator, stages.modulations);
+  traces_.restore_rows(communicator, workers_, beginning);
+}
+
+void WeightReplay::replay_part(const Past& past, const PartSpikes& spikes, LearningRows& rows,
+                               ReplayTargets& targets) {
+  Stages& stages = stages_.value();
+  const Model& model = stages.model;
+  const Interval steps = spikes.steps();
+  for (auto& [type, modulation] : stages.modulations) spikes.extend(model, type, modulation);
+  targets.begin(steps, past.step);
+  {
+    // Only the silent sources that fire in this part ask for old spikes.
+    NeededSpikes asked(stages.history, NeededSpikes::usually_silent_before(model, steps.first));
+    const bool chooses =
+        asked.candidates() * synapses_per_gap > learned_weight_bytes(network_) / sizeof(double);
+    if (chooses)
+      add_silent_rows(model, network_, workers_, past.needed, asked,
+                      [&](SourceId source) { return spikes.may_fire(source); });
+    workers_.run([&](Worker worker) { targets.take(worker, spikes, chooses ? &asked : nullptr); });
+  }
+  workers_.run([&](Worker worker) {
+    RowReplayer replayer(model, stages.modulations, targets, spikes);
+    rows.pass(
+        worker, [&](const LearningRow& row) { stages.shortcuts.add_rest(row, replayer); },
+        [&](SynapseType type, const Row& row, const SourceTrace& /*trace*/) {
+          return row.count < long_row || replayer.may_change(type, row.source);
+        });
+    replayer.finish();
   });
+  rows.rewind();
+  if (steps.last == past.step && past.needed == all_slices) return;
+  for (auto& [type, modulation] : stages.modulations) spikes.shorten(model.synapse_types[type], modulation);
+  advance_traces(spikes, past.needed);
+  if (HistoryTrim::is_due(steps))
+    stages.trim.trim(network_, workers_, steps, steps.last + 1, past.needed, stages.history);
+}
+
+void WeightReplay::advance_traces(const PartSpikes& spikes, Slices slices) {
+  const Model& model = stages_.value().model;
+  workers_.run([&](Worker worker) {
+    constexpr std::size_t spikes_a_batch = 512;
+    TraceBatch batch(model.step_ms);
+    std::size_t waiting = 0;
+    std::vector<Step> steps;
+    for (SynapseType type = 0; type < network_.stores().size(); ++type) {
+      if (network_.stores()[type].traces().empty() || !learns(network_.stores()[type].type())) continue;
+      const SynapseTypeSpec& spec = model.synapse_types[network_.row_types().model_type(type)];
+      const auto advance = [&](SourceId source, SourceTrace& trace) {
+        spikes.read(source, steps);
+        for (const Step step : steps) batch.add(spec, step, trace);
+        if ((waiting += steps.size()) < spikes_a_batch) return;
+        batch.advance_all();
+        waiting = 0;
+      };
+      for_own_traces(network_, worker, type, slices, {0, static_cast<SourceId>(model.neurons())}, advance);
+    }
+    batch.advance_all();
+  });
+}
+
+void WeightReplay::make_whole(Communicator& communicator, SpikeHistory& history, ItemReader& brief,
+                              ItemWriter& whole) const {
+  const Model& model = model_until(step_, network_.model());
+  const SumKeys keys = network_.model().sum_keys;
+  const bool has_factors = has_normalization(model);
+  const WholeInput input(model, &model == &network_.model() ? keys : keys.of_origin(), network_, communicator,
+                         workers_, brief, step_);
+  read_learned_weights(network_, workers_,
+                       [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+                         const std::uint32_t position = position_of(network_, worker, index);
+                         const SourceId neuron = network_.share().neurons()[position];
+                         Bytes without;
+                         brief.read(neuron, without);
+                         if (has_factors && !weights.empty())
+                           without.resize(without.size() - RoundFactors::stored_bytes(without));
+                         ByteReader in(without);
+                         read_weight_list(in, {});
+                         Bytes item;
+                         ByteWriter out(item);
+                         out.array(weights);
+                         ByteReader past_state(without);
+                         take_weights_and_state(model, neuron, past_state);
+                         out.raw(in.raw(in.rest().size() - past_state.rest().size()));
+                         input.copy(neuron, weights, in, out);
+                         const ByteView spikes = StoredNeuron(model, neuron, without).history;
+                         out.raw(in.raw(in.rest().size() - spikes.size()));
+                         const bool is_partial = !spikes.empty() && history.load(position, in);
+                         is_partial ? history.save(position, out) : out.raw(spikes);
+                         whole.add(neuron, item);
+                       });
 }
 
 Digest digest_of_weights(Network& network, Workers& workers, const SpikeHistory& history) {
@@ -215,10 +308,10 @@ Digest digest_of_weights(Network& network, Workers& workers, const SpikeHistory&
     Digest sum = 0;
     rows.pass(worker, [&](const LearningRow& row) {
       for (std::size_t i = 0; i < row.targets.size(); ++i) {
-        const double weight = row.trace == nullptr ? row.weights[i].value
-                                                   : modulated.at(row.type).present_weight(
-                                                         {*row.trace, row.targets[i], row.delays[i]},
-                                                         learned_at(row.weights[i]));
+        const double weight = !modulated.contains(row.type) ? row.weights[i].value
+                                                            : modulated.at(row.type).present_weight(
+                                                                  {*row.trace, row.targets[i], row.delays[i]},
+                                                                  learned_at(row.weights[i]));
         sum += weight_digest(row.source, neurons[row.targets[i]], weight);
       }
     });

@@ -1,9 +1,10 @@
 // The learned weights of a process's rows, as brief checkpoints need them: see spikemux/replay.hpp.
 #pragma once
 
-#include "simulator/engine/rows/network.hpp"
+#include "simulator/engine/neurons/source_traces.hpp"
+#include "simulator/engine/state/history_trim.hpp"
+#include "simulator/engine/state/learning_rows.hpp"
 #include "simulator/engine/state/shortcuts.hpp"
-#include "simulator/replay/replay_sources.hpp"
 
 namespace spikemux::sim {
 
@@ -14,22 +15,52 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers);
 /// See Replayer::acts_on().
 bool acts_on(const Model& model, SourceId source, Slices needed);
 
-/// It keeps the sources' traces from one stage to the next, so that each is sent to all processes only once.
+/// It moves the rows' own traces on, and so needs no room for sources that have no row here. Those traces and
+/// the targets' spikes go from one stage to the next.
 class WeightReplay {
  public:
-  /// Collective. Changes nothing but the weights. `are_first` if those are as the network was built.
-  void run_stage(Network& network, Communicator& communicator, Workers& workers, const Past& past,
-                 bool are_first);
+  /// Keeps the three references.
+  WeightReplay(Network& network, Workers& workers, SourceTraces& traces)
+      : network_(network), workers_(workers), traces_(traces) {}
+
+  /// Collective. Changes the weights and all traces. After the last stage, `history` has the past spikes that
+  /// those wait for. `are_first` if the weights are as the network was built.
+  void run_stage(Communicator& communicator, const Past& past, SpikeHistory& history, bool are_first);
+  /// See Replayer::listens_to().
+  bool listens_to(SourceId source) const { return is_heard_[source]; }
 
   /// Collective, after the last stage.
-  void make_whole(Network& network, Communicator& communicator, Workers& workers, ItemReader& brief,
+  void make_whole(Communicator& communicator, SpikeHistory& history, ItemReader& brief,
                   ItemWriter& whole) const;
 
  private:
+  /// What lasts from the first stage to the last. All have one model, since a branch begins with a whole
+  /// checkpoint.
+  struct Stages {
+    Stages(const Model& of_steps, std::span<const SourceId> neurons)
+        : model(of_steps), history(model, neurons), trim(model), modulations(model) {}
+
+    const Model& model;
+    SpikeHistory history;
+    HistoryTrim trim;
+    Modulations modulations;
+    Shortcuts shortcuts;
+    LargeArray<double> list_room;
+  };
+
+  void begin(const Model& model, SpikeHistory& history);
+  void find_heard_sources();
+  /// Collective.
+  void load_base(Communicator& communicator, const Past& past);
+  void replay_part(const Past& past, const PartSpikes& spikes, LearningRows& rows, ReplayTargets& targets);
+  void advance_traces(const PartSpikes& spikes, Slices slices);
+
+  Network& network_;
+  Workers& workers_;
+  SourceTraces& traces_;
   Step step_ = 0;  // of the last stage
-  std::optional<ReplaySources> sources_;
-  Shortcuts shortcuts_;
-  LargeArray<double> list_room_;
+  std::optional<Stages> stages_;
+  std::vector<bool> is_heard_;  // by source, from the first replay on
 };
 
 /// This process's term of the sum of weight_digest() over all learning synapses.

@@ -3,15 +3,17 @@
 #include <algorithm>
 
 #include "base/affordable_threads.hpp"
+#include "simulator/dynamics/learning/catching_up.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/model/branches/lineage.hpp"
 #include "simulator/model/members.hpp"
-#include "simulator/replay/phases.hpp"
-#include "simulator/replay/row_replayer.hpp"
+#include "simulator/replay/list_replay.hpp"
 #include "simulator/replay/slices.hpp"
 #include "simulator/replay/stored_neuron.hpp"
+#include "simulator/replay/stored_sources.hpp"
 #include "spikemux/stored_checkpoint.hpp"
+#include "spikemux/workers.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -34,10 +36,16 @@ class StoredWeights {
       : model_(model), type_(type), checkpoint_(std::move(checkpoint)) {
     if (!checkpoint_.past) stages_.push_back({{step(), step(), checkpoint_.items.get(), {}}});
     for (const Past* past = checkpoint_.past.get(); past != nullptr; past = past->next) {
-      Stage& stage = stages_.emplace_back(Stage{*past});
-      if (const SpikeTrains* spikes = past->next_spikes()) add_phases(*spikes, stage);
+      const bool is_first = stages_.empty();
+      stages_.push_back({*past, past->next_spikes()});
+      if (is_first) replayed_.emplace(model, type);
+      if (past->base == nullptr) continue;
+      replayed_->load_traces(*past->base, past->stored & past->needed);
+      if (is_first) replayed_->load_modulation(*past->base);
     }
-    if (model.synapse_types[type].transmitter) load_sources(*checkpoint_.items, present_.emplace(model));
+    if (!model.synapse_types[type].transmitter) return;
+    present_.emplace(model, type).load_traces(*checkpoint_.items, all_slices);
+    present_->load_modulation(*checkpoint_.items);
   }
 
   /// Says which targets fill() will get.
@@ -68,64 +76,60 @@ class StoredWeights {
     if (stages_.back().past.base != nullptr) {
       for (const std::vector<Connection>& list : lists) orders.push_back(stored_order(list));
     }
+    std::optional<SpikeHistory> history;
+    if (replayed_ || present_) history.emplace(saving_model(), targets);
+    std::optional<ListReplay> replay;
+    if (replayed_)
+      replay.emplace(model_, type_, targets, *history, list_marked(lists, marks, learned),
+                     replayed_->modulations());
     for (const Stage& stage : stages_) {
-      std::optional<ReplayTargets> replayed;
-      if (!stage.phases.empty()) replayed.emplace(model_, targets, 1);
       for (std::uint32_t nth = 0; stage.past.base != nullptr && nth < targets.size(); ++nth) {
         Bytes item;
         stage.past.base->read(targets[nth], item);
         const StoredNeuron stored(model_, targets[nth], item);
         load_weights(stored, stage.past.stored, targets[nth], others[nth], orders[nth], lists[nth],
                      learned[nth]);
-        if (replayed) replayed->load(nth, stored.history);
+        if (ByteReader in(stored.history); replay && !in.empty()) history->load(nth, in);
       }
-      if (!replayed) continue;
-      for (std::uint32_t nth = 0; has_rounds(stage.past) && nth < targets.size(); ++nth) {
-        if (lists[nth].empty()) continue;
-        Bytes item;
-        stage.past.end->read(targets[nth], item);
-        replayed->load_factors(nth, stage.past, item);
-      }
-      for (const Phase& phase : stage.phases) replay(stage.past, phase, *replayed, lists, marks, learned);
+      if (stage.spikes != nullptr) replay->run_stage(stage.past, *stage.spikes);
     }
-    if (present_) catch_up(targets, lists, learned);
+    if (present_) catch_up(targets, *history, lists, learned);
     for (std::size_t nth = 0; nth < lists.size(); ++nth) {
       for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = learned[nth][i].weight;
     }
   }
 
  private:
-  struct Phase {
-    std::shared_ptr<const SpikeTrains> spikes;
-    ReplaySources sources;  // before those
-  };
-
   struct Stage {
     Past past;
-    std::vector<Phase> phases = {};  // none if there is nothing to replay
+    const SpikeTrains* spikes = nullptr;  // null if there is nothing to replay
   };
   /// A target's learned_doubles() of the types before this one and of those after it, by slice.
   using OtherSynapses = std::array<std::array<std::size_t, slice_count>, 2>;
 
-  bool has_rounds(const Past& past) const {
-    return RoundFactors::count(model_, past.base_step, past.step) > 0;
+  /// The one with which the checkpoint was saved.
+  const Model& saving_model() const {
+    return BranchItems::are_needed(model_, step()) ? model_.origin->model : model_;
   }
 
-  void add_phases(const SpikeTrains& spikes, Stage& stage) const {
-    ReplaySources sources(model_);
-    if (stage.past.base != nullptr) load_sources(*stage.past.base, sources);
-    for (const auto& part : cut_into_phases(model_, spikes)) {
-      if (!stage.phases.empty()) sources.pass(*stage.phases.back().spikes, all_slices, *make_thread_pool(1));
-      sources.begin(*part);
-      stage.phases.push_back({part, sources});
+  std::vector<std::vector<ListedSynapse>> list_marked(const ConnectionLists& lists, const Marks& marks,
+                                                      std::span<std::vector<Learned>> learned) const {
+    std::vector<std::vector<ListedSynapse>> marked(lists.size());
+    for (std::size_t nth = 0; nth < lists.size(); ++nth) {
+      if (marks[nth].empty()) marked[nth].reserve(lists[nth].size());
+      for (std::size_t i = 0; i < lists[nth].size(); ++i) {
+        const Connection& each = lists[nth][i];
+        if (is_chosen(marks[nth], i))
+          marked[nth].push_back({each.source, each.delay, &learned[nth][i], replayed_->trace(each.source)});
+      }
     }
+    return marked;
   }
 
-  /// From each source's last spike to the checkpoint.
-  void catch_up(std::span<const SourceId> targets, const ConnectionLists& lists,
+  /// From each source's last spike to the checkpoint. `history` is as any replay has left it.
+  void catch_up(std::span<const SourceId> targets, SpikeHistory& history, const ConnectionLists& lists,
                 std::span<std::vector<Learned>> learned) const {
-    const Model& model = BranchItems::are_needed(model_, step()) ? model_.origin->model : model_;
-    SpikeHistory history(model, targets);
+    const Model& model = saving_model();
     const SynapseTypeSpec type = model.synapse_types[type_].in_step(step());
     const CatchingUp catching_up(type, model.step_ms, *present_->modulations().find(type_), history);
     Bytes item;
@@ -136,25 +140,8 @@ class StoredWeights {
       history.load(nth, in);
       for (std::size_t i = 0; const Connection& each : lists[nth]) {
         Learned& synapse = learned[nth][i++];
-        synapse.weight =
-            catching_up.present_weight({present_->trace(type_, each.source), nth, each.delay}, synapse);
+        synapse.weight = catching_up.present_weight({present_->trace(each.source), nth, each.delay}, synapse);
       }
-    }
-  }
-
-  void load_sources(ItemReader& items, ReplaySources& sources) const {
-    const NeuronRange range = traced_sources(model_)[type_];
-    Bytes item;
-    for (SourceId source = range.first; range.contains(source); ++source) {
-      items.read(source, item);
-      ByteReader in(StoredNeuron(model_, source, item).traces);
-      sources.load(source, in);
-    }
-    for (const SynapseTypeSpec& type : model_.synapse_types) {
-      if (!type.transmitter) continue;
-      items.read(*type.transmitter, item);
-      sources.modulations().load(model_, *type.transmitter,
-                                 StoredNeuron(model_, *type.transmitter, item).modulations);
     }
   }
 
@@ -178,34 +165,12 @@ class StoredWeights {
     }
   }
 
-  void replay(const Past& past, const Phase& phase, ReplayTargets& targets, const ConnectionLists& lists,
-              const Marks& marks, std::span<std::vector<Learned>> learned) const {
-    targets.begin(phase.spikes->steps(), past.step);
-    targets.take(0, {}, *phase.spikes);
-    RowReplayer replayer(model_, phase.sources, targets, *phase.spikes);
-    // All targets take a window of sources in turn, so that the replayer works out a source's spikes only
-    // once.
-    std::vector<std::size_t> done(lists.size());
-    constexpr SourceId none = ~SourceId{0};
-    for (SourceId first = 0, next = none; first != none; first = std::exchange(next, none)) {
-      for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
-        const std::vector<Connection>& list = lists[nth];
-        std::size_t& i = done[nth];
-        for (; i < list.size() && list[i].source < std::uint64_t{first} + replay_window; ++i) {
-          if (is_chosen(marks[nth], i) && is_in(past.needed, list[i].source))
-            replayer.add({type_, list[i].source, {&nth, 1}, {&list[i].delay, 1}, {&learned[nth][i]}});
-        }
-        if (i < list.size()) next = std::min(next, list[i].source);
-      }
-    }
-    replayer.finish();
-  }
-
   const Model& model_;
   SynapseType type_;
   StoredCheckpoint checkpoint_;
   std::vector<Stage> stages_;
-  std::optional<ReplaySources> present_;  // at the checkpoint, if the type has a modulator
+  std::optional<StoredSources> replayed_;  // if it is brief: each as of the stage in which its replay begins
+  std::optional<StoredSources> present_;   // at the checkpoint, if the type has a modulator
   std::optional<Wiring> others_;
   std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin
 };
