@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace spikemux {
 namespace {
@@ -13,9 +14,12 @@ using namespace std::chrono_literals;
 constexpr Duration first_backoff = 2ms;
 constexpr Duration max_backoff = 250ms;
 constexpr Duration unanswered_retry = 500ms;
-constexpr Duration quickest_retry = 50ms;
-/// So that a machine which is cut off from hundreds does not dial faster for that.
-constexpr Duration time_for_a_dial = 2ms;
+/// A process repeats one dial in this time, shared among all its peers.
+constexpr Duration time_for_a_dial = 50ms;
+constexpr Duration slowest_retry = 2s;
+/// For each step of a handshake. It is longer in a slow one, and doubles with every one that has stalled.
+constexpr Duration first_patience = 1500ms;
+constexpr Duration most_patience = 6s;
 constexpr Duration attempt_limit = 20s;
 constexpr unsigned max_local_failures = 3;
 constexpr std::size_t spare_incoming = 64;  // beyond one for each rank
@@ -50,7 +54,8 @@ Address Connector::local_address(Rank rank) const {
 
 void Connector::want(Rank peer, Duration delay) {
   const TimePoint now = std::chrono::steady_clock::now();
-  const auto [entry, is_new] = dialling_.try_emplace(peer, Dialling{now + delay, first_backoff});
+  const auto [entry, is_new] =
+      dialling_.try_emplace(peer, Dialling{now + delay, first_backoff, first_patience});
   if (!is_new) return;
   if (delay == Duration::zero()) dial(peer, entry->second, now);
   poller_.remind_at(entry->second.next);
@@ -75,23 +80,23 @@ void Connector::on_timer(TimePoint now) {
   }
   std::erase_if(dialling_, [&](const auto& entry) { return !owner_.needs_link(entry.first, now); });
   for (auto& [peer, dialling] : dialling_) {
-    if (next_dial(peer, dialling) <= now) dial(peer, dialling, now);
-    poller_.remind_at(next_dial(peer, dialling));
+    if (dialling.next <= now) dial(peer, dialling, now);
+    poller_.remind_at(dialling.next);
   }
   if (!attempts_.empty()) poller_.remind_at(attempts_.begin()->second.started + attempt_limit);
 }
 
+// The peer has about as many other peers as this process. So its link gets no more dials from all of them
+// than this one's sends, whether it is cut or only full.
+Duration Connector::share_of_dials() const {
+  const auto peers = static_cast<Duration::rep>(std::max(owner_.tcp_link_count(), dialling_.size()));
+  return std::min(time_for_a_dial * peers, slowest_retry);
+}
+
 // A cut link that comes back only between two dials would go unnoticed, and its two cuts count as one.
-TimePoint Connector::next_dial(Rank peer, const Dialling& dialling) const {
-  const auto last = attempts_.find(dialling.renewed_attempts.empty() ? dialling.first_attempt
-                                                                     : dialling.renewed_attempts.back());
-  if (last == attempts_.end() || last->second.is_local || last->second.stage != Stage::connecting)
-    return dialling.next;
+Duration Connector::pause_after_dial(Rank peer) const {
   const std::optional<Duration> round_trip = owner_.round_trip(peer);
-  if (!round_trip) return dialling.next;
-  const Duration patience =
-      std::max<Duration>({quickest_retry, 4 * *round_trip, time_for_a_dial * std::ssize(dialling_)});
-  return std::min(dialling.next, dialling.last + patience);
+  return std::clamp(round_trip ? 4 * *round_trip : unanswered_retry, share_of_dials(), slowest_retry);
 }
 
 bool Connector::was_refused_by(Rank peer) const {
@@ -147,27 +152,42 @@ void Connector::end(AttemptId id, TimePoint now) {
   std::erase_if(renewed, [&](AttemptId each) { return each == id || each == dialling.first_attempt; });
   // A peer that is only slow to answer is no reason to do without shared memory.
   if (attempt.is_local && now < attempt.started + attempt_limit) ++dialling.local_failures;
+  if (attempt.stage > Stage::connecting) dialling.is_answered = false;
+  if (dialling.is_answered) return;
+  // A refusal that was slow to come shows a queue.
+  const Duration took = attempt.is_local ? 0s : std::min(now - attempt.started, share_of_dials());
+  dialling.backoff = std::max(dialling.backoff, 4 * took);
   back_off(dialling, now);
 }
 
-void Connector::drop_unanswered(Dialling& dialling) {
+void Connector::note_answer(const Attempt& attempt, TimePoint now) {
+  const auto entry = attempt.dialled ? dialling_.find(*attempt.dialled) : dialling_.end();
+  if (entry == dialling_.end()) return;
+  Dialling& dialling = entry->second;
+  dialling.is_answered = true;
+  dialling.next = now + std::clamp<Duration>(8 * (now - attempt.started), dialling.patience, most_patience);
+  // Or each would replace the link in turn.
   std::erase_if(dialling.renewed_attempts, [&](AttemptId id) {
     return attempts_.at(id).stage == Stage::connecting && attempts_.erase(id) > 0;
   });
 }
 
 void Connector::back_off(Dialling& dialling, TimePoint now) {
-  dialling.next = now + dialling.backoff;
-  dialling.backoff = std::min(2 * dialling.backoff, max_backoff);
+  dialling.next = now + std::min(dialling.backoff, slowest_retry);
+  dialling.backoff = std::min(2 * dialling.backoff, std::max(max_backoff, share_of_dials()));
   poller_.remind_at(dialling.next);
 }
 
 void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
   std::vector<AttemptId>& renewed = dialling.renewed_attempts;
-  while (!renewed.empty() && attempts_.at(renewed.front()).started + unanswered_retry <= now)
-    end(renewed.front(), now);
-  dialling.last = now;
-  dialling.next = now + unanswered_retry;
+  for (const AttemptId id : std::vector(renewed)) {
+    const Attempt& attempt = attempts_.at(id);
+    if (attempt.started + (attempt.stage == Stage::connecting ? unanswered_retry : most_patience) <= now)
+      end(id, now);
+  }
+  if (std::exchange(dialling.is_answered, false))
+    dialling.patience = std::min(2 * dialling.patience, most_patience);
+  dialling.next = now + pause_after_dial(peer);
   if (dialling.first_attempt != 0 && attempts_.at(dialling.first_attempt).is_local)
     return;  // a local connection cannot be cut
 

@@ -25,6 +25,7 @@ class LinkOwner {
   virtual bool has_link_newer_than(Rank peer, TimePoint time) const = 0;
   /// Of the TCP link that a new one would replace, if there is one.
   virtual std::optional<Duration> round_trip(Rank peer) const = 0;
+  virtual std::size_t tcp_link_count() const = 0;
   virtual std::size_t next_ring_capacity() const = 0;
   virtual void adopt(std::unique_ptr<TcpLink> link) = 0;
   virtual void adopt(std::unique_ptr<SharedLink> link) = 0;
@@ -66,17 +67,19 @@ class Connector {
     Rank peer() const { return hellos.theirs.from; }
   };
 
-  /// `first_attempt` may take long, in case the network is slow. Beside it, others are often begun, in case
-  /// the network was cut and TCP has backed off. They overlap, since it may come back slower than it was.
+  /// `first_attempt` may take long, in case the network is slow. Beside it, others are begun, in case the
+  /// network was cut and TCP has backed off. They overlap, since it may come back slower than it was. None
+  /// is begun while a handshake advances.
   struct Dialling {
     TimePoint next;
     Duration backoff;
+    Duration patience;  ///< With each step of a handshake.
     AttemptId first_attempt = 0;
     std::vector<AttemptId> renewed_attempts = {};  ///< Oldest first.
     unsigned tcp_dials = 0;
     unsigned local_failures = 0;
     bool was_refused = false;
-    TimePoint last = {};
+    bool is_answered = false;  ///< The last attempt is in its handshake.
   };
 
   /// Of a rank whose callers must be verified.
@@ -92,9 +95,10 @@ class Connector {
   AttemptId begin(Descriptor socket, bool is_local, std::optional<Rank> dialled, TimePoint now);
   void end(AttemptId id, TimePoint now);
   void dial(Rank peer, Dialling& dialling, TimePoint now);
-  TimePoint next_dial(Rank peer, const Dialling& dialling) const;
-  /// Gives up the renewed attempts that still wait for a connection.
-  void drop_unanswered(Dialling& dialling);
+  Duration share_of_dials() const;
+  Duration pause_after_dial(Rank peer) const;
+  /// Puts the next dial off, and gives up the renewed attempts that still wait for a connection.
+  void note_answer(const Attempt& attempt, TimePoint now);
   void back_off(Dialling& dialling, TimePoint now);
   Descriptor dial_locally(Rank peer, const Dialling& dialling) const;
   bool switch_to_local(Rank peer, TimePoint now);
@@ -115,8 +119,6 @@ class Connector {
   void hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send);
   bool is_report_due(TimePoint& next_report, TimePoint now) const;
   bool refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now);
-
-  static constexpr auto connected_retry = std::chrono::milliseconds(1500);
 
   const TcpOptions& options_;
   const Descriptor& sleep_flag_;

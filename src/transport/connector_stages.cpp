@@ -33,6 +33,7 @@ bool Connector::advance(Attempt& attempt, TimePoint now) {
   attempt.input_size += *read;
   if (attempt.input_size < size) return true;
   attempt.input_size = 0;
+  note_answer(attempt, now);
   if (!is_proven) return attempt.stage == Stage::hello ? on_hello(attempt, now) : on_proof(attempt, now);
   if (!has_proved(attempt, HashPurpose::go_ahead)) return false;
   return attempt.stage == Stage::offer ? on_offer(attempt) : on_commitment(attempt);
@@ -57,9 +58,7 @@ bool Connector::on_connected(Attempt& attempt, TimePoint now) {
   if (sent != sizeof(LinkHello)) return false;
   attempt.socket.watch_for_room(false);
   attempt.stage = Stage::hello;
-  if (entry == dialling_.end()) return true;
-  entry->second.next = now + connected_retry;
-  drop_unanswered(entry->second);  // or each would replace the link in turn
+  note_answer(attempt, now);
   return true;
 }
 

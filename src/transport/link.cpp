@@ -1,5 +1,7 @@
 #include "transport/link.hpp"
 
+#include <array>
+
 #include "transport/message.hpp"
 #include "transport/sockets.hpp"
 
@@ -36,8 +38,24 @@ void Link::flush() {
 }
 
 std::size_t TcpLink::write(std::span<const ByteView> parts) {
-  const std::size_t written = send_parts(fd(), parts).value_or(0);
+  const std::size_t written =
+      small_packets_until_ ? write_small_packets(parts) : send_parts(fd(), parts).value_or(0);
   written_bytes_ += written;
+  return written;
+}
+
+std::size_t TcpLink::write_small_packets(std::span<const ByteView> parts) {
+  if (small_packets_until_ < std::chrono::steady_clock::now()) small_packets_until_.reset();
+  std::array<std::byte, small_packet_bytes> buffer;
+  const std::size_t size = total_size(parts);
+  std::size_t written = 0;
+  while (written < size) {
+    const auto packet = std::span(buffer).first(std::min(buffer.size(), size - written));
+    copy_from_parts(parts, written, packet);
+    const std::size_t taken = send_packet(fd(), packet).value_or(0);
+    written += taken;
+    if (taken < packet.size()) break;
+  }
   return written;
 }
 
@@ -75,6 +93,7 @@ TcpLink::SendProgress TcpLink::check_progress(TimePoint now) {
     progress_.stuck_since = now;
   }
   progress_.acknowledged_bytes = acknowledged;
+  progress_.open_bytes = open;
   const std::uint64_t sent = written_bytes_ + backlog();
   progress_.has_worked |=
       acknowledged >= std::min<std::uint64_t>(sent_at_last_check_.value_or(sent), 2 * max_message_bytes);

@@ -52,6 +52,7 @@ class TcpLink final : public Link {
   /// What the peer's kernel has acknowledged. It does so for a paused or slow process too, while it has room.
   struct SendProgress {
     std::uint64_t acknowledged_bytes = 0;
+    std::size_t open_bytes = 0;
     std::optional<TimePoint> stuck_since;  ///< Nothing if all is acknowledged.
     bool has_worked = false;  ///< The link has caught up with the sender, or carried the longest of messages.
   };
@@ -65,12 +66,18 @@ class TcpLink final : public Link {
   SendProgress check_progress(TimePoint now);
   Duration round_trip() const;
 
+  /// Every usual path carries packets with so much.
+  static constexpr std::size_t small_packet_bytes = 1024;
+  void send_small_packets_until(TimePoint end) { small_packets_until_ = end; }
+
  private:
   std::size_t write(std::span<const ByteView> parts) override;
+  std::size_t write_small_packets(std::span<const ByteView> parts);
   void on_backlog(bool any) override { socket().watch_for_room(any); }
   void tell_of_piece(std::size_t size, Receiver& receiver);
 
   TimePoint unfinished_since_;
+  std::optional<TimePoint> small_packets_until_;
   std::uint64_t written_bytes_ = 0;
   std::optional<std::uint64_t> sent_at_last_check_;
   SendProgress progress_;

@@ -196,6 +196,10 @@ BytesMoved send_parts(int socket, std::span<const ByteView> parts) {
   return sent(sendmsg(socket, &message, MSG_NOSIGNAL));
 }
 
+BytesMoved send_packet(int tcp_socket, ByteView packet) {
+  return sent(send(tcp_socket, packet.data(), packet.size(), MSG_NOSIGNAL | MSG_EOR));
+}
+
 BytesMoved receive_into(int socket, std::span<std::byte> buffer) {
   return received(recv(socket, buffer.data(), buffer.size(), 0));
 }

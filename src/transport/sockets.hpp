@@ -46,6 +46,8 @@ std::string remote_name(int socket);
 /// The bytes moved, which is 0 if the call would block. Nothing once the connection has ended.
 using BytesMoved = std::optional<std::size_t>;
 BytesMoved send_parts(int socket, std::span<const ByteView> parts);
+/// `packet` leaves as one, which the kernel joins with no other.
+BytesMoved send_packet(int tcp_socket, ByteView packet);
 BytesMoved receive_into(int socket, std::span<std::byte> buffer);
 /// These also move up to two descriptors, which only a Unix socket can carry.
 BytesMoved send_with(int socket, ByteView bytes, std::span<const int> descriptors);

@@ -27,6 +27,9 @@ constexpr Duration idle_look_period = 1ms;
 constexpr Duration progress_period = 250ms;
 constexpr Duration least_patience = 500ms;
 constexpr Duration most_patience = 64s;
+// If large packets were stuck while a handshake got through, they may be too large for the path or for a
+// short queue on it. The next link then sends small ones for so long.
+constexpr Duration small_packets_for = 30s;
 
 struct IgnoringReceiver final : Receiver {
   void on_message(Rank, ByteView) override {}
@@ -82,7 +85,7 @@ class TcpTransport final : public Transport, LinkOwner {
 
   std::size_t backlog(Rank to) const override {
     const Peer& peer = peers_.at(to);
-    return peer.link ? peer.link->backlog() : peer.early.size();
+    return peer.link ? peer.link->backlog() + peer.stalled_bytes : peer.early.size();
   }
 
   bool has_link(Rank peer) const override { return peers_.at(peer).link != nullptr; }
@@ -124,6 +127,10 @@ class TcpTransport final : public Transport, LinkOwner {
     bool was_linked = false;
     TimePoint linked_at;
     Duration patience = least_patience;
+    /// With the kernel, and unacknowledged for a while. As a backlog, they keep senders from repeating them.
+    std::size_t stalled_bytes = 0;
+    bool has_lost_large_packets = false;  ///< At the last look, which may have been at a link that has ended.
+    TimePoint small_packets_until;
     Bytes early;  ///< The messages that wait for the first link, each as an array.
   };
 
@@ -144,6 +151,7 @@ class TcpTransport final : public Transport, LinkOwner {
     if (!peer.link) return;
     const bool is_alive = peer.link->serve_socket(receiver, {scratch_.get(), scratch_bytes});
     if (peer.tcp != nullptr) busy_until_ = now + sockets_busy_for;
+    peer.stalled_bytes = 0;
     if (peer.shared != nullptr) waiter_.pass_on_doorbell();
     if (peer.link->is_damaged()) connector_.report_damage(rank, now);
     if (!is_alive) redial(rank);
@@ -188,16 +196,20 @@ class TcpTransport final : public Transport, LinkOwner {
       if (peer.tcp == nullptr) continue;
       const TcpLink::SendProgress progress = peer.tcp->check_progress(now);
       if (progress.has_worked) peer.patience = least_patience;
+      peer.stalled_bytes = progress.stuck_since.value_or(now) < now ? progress.open_bytes : 0;
+      peer.has_lost_large_packets = peer.stalled_bytes > TcpLink::small_packet_bytes;
       if (!progress.stuck_since) continue;
       any_open = true;
-      if (*progress.stuck_since + peer.patience <= now) connector_.want(peer.link->peer(), Duration::zero());
+      if (is_overdue(peer, progress, now)) connector_.want(peer.link->peer(), Duration::zero());
     }
     return any_open;
   }
 
   void close(Peer& peer) {
     if (peer.shared != nullptr) waiter_.forget(*peer.shared);
+    if (peer.tcp != nullptr) --tcp_link_count_;
     peer.link.reset();
+    peer.stalled_bytes = 0;
     peer.tcp = nullptr;
     peer.shared = nullptr;
   }
@@ -212,9 +224,16 @@ class TcpTransport final : public Transport, LinkOwner {
   bool needs_link(Rank rank, TimePoint time) override {
     Peer& peer = peers_[rank];
     if (peer.tcp == nullptr) return !peer.link;
-    const std::optional<TimePoint> stuck_since = peer.tcp->check_progress(Clock::now()).stuck_since;
-    return stuck_since && *stuck_since + peer.patience <= time;
+    return is_overdue(peer, peer.tcp->check_progress(Clock::now()), time);
   }
+
+  /// A link whose packets queue is slow to acknowledge, and a new one would only add to the queue.
+  static bool is_overdue(const Peer& peer, const TcpLink::SendProgress& progress, TimePoint time) {
+    if (!progress.stuck_since || time - *progress.stuck_since < peer.patience) return false;
+    return time - *progress.stuck_since >= 4 * peer.tcp->round_trip();
+  }
+
+  std::size_t tcp_link_count() const override { return tcp_link_count_; }
 
   bool has_link_newer_than(Rank rank, TimePoint time) const override {
     return peers_[rank].link && peers_[rank].linked_at >= time;
@@ -234,7 +253,12 @@ class TcpTransport final : public Transport, LinkOwner {
 
   void adopt(std::unique_ptr<TcpLink> link) override {
     TcpLink* tcp = link.get();
+    Peer& peer = peers_[tcp->peer()];
+    if (peer.has_lost_large_packets) peer.small_packets_until = Clock::now() + small_packets_for;
+    if (peer.small_packets_until > Clock::now()) tcp->send_small_packets_until(peer.small_packets_until);
+    peer.has_lost_large_packets = false;
     install(std::move(link)).tcp = tcp;
+    ++tcp_link_count_;
     note_tcp_output();
   }
 
@@ -279,6 +303,7 @@ class TcpTransport final : public Transport, LinkOwner {
   Poller poller_;
   Waiter waiter_;
   std::vector<Peer> peers_;
+  std::size_t tcp_link_count_ = 0;
   Connector connector_;
   Datagrams datagrams_;
   std::optional<Rank> newly_linked_;

@@ -14,6 +14,16 @@ int shared_mappings() {
   return count;
 }
 
+std::set<std::filesystem::path> open_sockets() {
+  std::set<std::filesystem::path> inodes;
+  for (const int fd : open_descriptors()) {
+    std::error_code closed;
+    const auto target = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd), closed);
+    if (target.native().starts_with("socket:")) inodes.insert(target);
+  }
+  return inodes;
+}
+
 std::size_t tcp_connections(const Pair& pair) {
   return sockets_with(getpeername, pair.loopback.port(0)).size() +
          sockets_with(getpeername, pair.loopback.port(1)).size();
@@ -234,20 +244,11 @@ TEST_P(SilentLink, IsReplacedInAShortReturnBetweenTwoCuts) {
 // Loopback cannot delay an answer, so this looks at how long a dial would wait for one.
 TEST_P(SilentLink, IsDialledWithPatienceForASlowerNetwork) {
   const Rank sender = GetParam();
-  const auto sockets = [&] {
-    std::set<std::filesystem::path> inodes;
-    for (const int fd : open_descriptors()) {
-      std::error_code closed;
-      const auto target = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd), closed);
-      if (target.native().starts_with("socket:")) inodes.insert(target);
-    }
-    return inodes;
-  };
-  auto known = sockets();
+  auto known = open_sockets();
   std::filesystem::path dial;
   TimePoint before_dial = std::chrono::steady_clock::now();
   const auto has_dialled = [&] {
-    for (const auto& each : sockets()) {
+    for (const auto& each : open_sockets()) {
       if (known.insert(each).second) dial = each;
     }
     if (dial.empty()) before_dial = std::chrono::steady_clock::now();
@@ -257,7 +258,7 @@ TEST_P(SilentLink, IsDialledWithPatienceForASlowerNetwork) {
   ASSERT_TRUE(pair.serve(has_dialled));
   dial.clear();  // The first one waits anyway, but TCP backs off.
   ASSERT_TRUE(pair.serve(has_dialled));
-  ASSERT_TRUE(pair.serve([&] { return !sockets().contains(dial); }));
+  ASSERT_TRUE(pair.serve([&] { return !open_sockets().contains(dial); }));
   EXPECT_GE(std::chrono::steady_clock::now() - before_dial, 400ms);
 }
 
@@ -271,6 +272,52 @@ TEST_P(SilentLink, IsReplacedWhenThePeersMachineIs) {
   send(*pair.ends[GetParam()], 1 - GetParam(), {});
   EXPECT_TRUE(pair.serve([&] { return pair.links(0) == 2 && pair.links(1) == 1; }));
   EXPECT_TRUE(pair.passes(0) && pair.passes(1));
+}
+
+TEST(Links, ShareOneBudgetOfDialsWhenManyAreSilent) {
+  constexpr Rank peers = 12;
+  const Loopback loopback(make_machines(peers + 1, peers + 1));
+  std::vector<std::unique_ptr<Transport>> ends;
+  for (Rank rank = 0; rank <= peers; ++rank) ends.push_back(make_tcp_transport(loopback.options(rank)));
+  std::vector<Mailbox> boxes(peers + 1);
+  for (Rank peer = 1; peer <= peers; ++peer) {
+    send(*ends[0], peer, {});
+    for (const TimePoint end = Clock::now() + patience;
+         boxes[peer].messages[0].empty() && Clock::now() < end;) {
+      for (const Rank rank : {Rank{0}, peer}) ends[rank]->poll(boxes[rank]);
+    }
+    if (!drop_packets(sockets_with(getsockname, loopback.port(peer)))) GTEST_SKIP() << errno_text();
+  }
+  std::set<std::filesystem::path> seen = open_sockets();
+  const std::size_t before = seen.size();
+  for (Rank peer = 1; peer <= peers; ++peer) send(*ends[0], peer, {});
+  for (const TimePoint end = Clock::now() + 3s; Clock::now() < end; std::this_thread::sleep_for(5ms)) {
+    ends[0]->poll(boxes[0]);
+    seen.merge(open_sockets());
+  }
+  EXPECT_LE(seen.size() - before, 3 * 20 + peers);
+}
+
+// As behind a wrong MTU. The sockets that a listener accepts inherit its filter.
+TEST(Links, CarryLongMessagesOnAPathThatLosesLargePackets) {
+  Pair pair(2);
+  pair.start(1);
+  std::array program{sock_filter BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                     sock_filter BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1280, 0, 1),
+                     sock_filter BPF_STMT(BPF_RET | BPF_K, 0), sock_filter BPF_STMT(BPF_RET | BPF_K, ~0U)};
+  const sock_fprog filter{program.size(), program.data()};
+  for (const int fd : sockets_with(getsockname, pair.loopback.port(1))) {
+    if (setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0)
+      GTEST_SKIP() << errno_text();
+  }
+  pair.connect();
+  const Bytes message = pattern(300 << 10, 1);
+  const std::vector<Bytes>& received = pair.boxes[1].messages[0];
+  ASSERT_TRUE(pair.serve([&, links = 0]() mutable {
+    if (std::exchange(links, pair.links(0)) != pair.links(0)) send(*pair.ends[0], 1, message);
+    return received.size() > 1;
+  }));
+  EXPECT_TRUE(received.back() == message);
 }
 
 }  // namespace
