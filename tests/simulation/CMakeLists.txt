@@ -3,7 +3,7 @@ if(SPIKEMUX_SANITIZE MATCHES thread)
   return()
 endif()
 
-set(world checker.cpp disk.cpp fiber.cpp host.cpp model.cpp network.cpp process.cpp script.cpp timeline.cpp
+set(world capacity.cpp checker.cpp disk.cpp fiber.cpp host.cpp model.cpp network.cpp process.cpp script.cpp timeline.cpp
           volume.cpp witness_store.cpp)
 add_library(simulated_world STATIC ${world})
 spikemux_set_flags(simulated_world)

@@ -11,6 +11,8 @@ namespace {
 /// The TCP transport replaces a stuck link within about this long of the peer's being reachable again.
 constexpr Duration longest_recovery = 600ms;
 constexpr Duration longest_stray = 2s;
+constexpr std::size_t packet_bytes = 1400;
+constexpr std::size_t packets_of_a_handshake = 6;  // each way
 
 std::string describe(ByteView message) {
   group::Header header;
@@ -39,8 +41,14 @@ struct Network::Pipe {
   Node& from;
   Node& to;
   std::deque<Packet> packets = {};
+  std::deque<std::optional<Bytes>> uncarried = {};  ///< They wait for the Capacity, which has the first.
   std::size_t unread_bytes = 0;
   bool is_stuck = false;
+
+  void clear() {
+    packets.clear();
+    uncarried.clear();
+  }
 };
 
 class Network::Node final : public Transport {
@@ -235,6 +243,23 @@ void Network::send_datagram(const Node& from, Rank to, Bytes message) {
 }
 
 void Network::transmit(const PipePointer& pipe, std::optional<Bytes> message) {
+  if (!capacity_.is_limited()) return let_arrive(pipe, std::move(message));
+  pipe->uncarried.push_back(std::move(message));
+  if (pipe->uncarried.size() == 1) carry_next(pipe);
+}
+
+void Network::carry_next(const PipePointer& pipe) {
+  const std::optional<Bytes>& next = pipe->uncarried.front();
+  const std::size_t packets = next ? next->size() / packet_bytes + 1 : packets_of_a_handshake;
+  capacity_.carry(pipe->from.computer, pipe->to.computer, packets, [this, pipe] {
+    if (pipe->uncarried.empty()) return;
+    let_arrive(pipe, std::move(pipe->uncarried.front()));
+    pipe->uncarried.pop_front();
+    if (!pipe->uncarried.empty()) carry_next(pipe);
+  });
+}
+
+void Network::let_arrive(const PipePointer& pipe, std::optional<Bytes> message) {
   const Duration latency = timeline_.chance().spread(5us, longest_latency_);
   pipe->unread_bytes += message ? message->size() : 0;
   pipe->packets.push_back({timeline_.now() + latency, std::move(message)});
@@ -305,8 +330,8 @@ void Network::open_pipe(Node& from, Node& to) {
 void Network::close_link(Node& node, Rank peer, bool loses_messages, bool is_noticed) {
   const PipePointer out = std::exchange(node.peers[peer].out, nullptr);
   if (!out) return;
-  std::exchange(out->to.peers[node.rank()].out, nullptr)->packets.clear();
-  if (loses_messages) out->packets.clear();
+  std::exchange(out->to.peers[node.rank()].out, nullptr)->clear();
+  if (loses_messages) out->clear();
   for (Node::Peer* end : {&node.peers[peer], &out->to.peers[node.rank()]}) end->was_linked = end->is_wanted;
   dial(node, peer, 5ms);
   if (is_noticed) dial(out->to, node.rank(), 5ms);

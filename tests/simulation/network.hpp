@@ -6,13 +6,11 @@
 #include <map>
 #include <set>
 
-#include "simulation/timeline.hpp"
+#include "simulation/capacity.hpp"
 #include "spikemux/transport.hpp"
 
 namespace spikemux::simulation {
 
-/// One piece of hardware. A machine of the run can be moved to another.
-using Computer = unsigned;
 using Route = std::pair<Computer, Computer>;  ///< From, to.
 
 /// One message in so many has the mishap. 0 is none.
@@ -50,6 +48,8 @@ class Network {
   void set_weather(const Weather& weather) { weather_ = weather; }
   /// Between machines, as a firewall would.
   void block_datagrams() { blocks_datagrams_ = true; }
+  /// For links between computers, but not for datagrams.
+  Capacity& capacity() { return capacity_; }
 
  private:
   struct Pipe;
@@ -58,6 +58,8 @@ class Network {
   void send(Node& from, Rank to, Bytes message);
   void send_datagram(const Node& from, Rank to, Bytes message);
   void transmit(const PipePointer& pipe, std::optional<Bytes> message);
+  void carry_next(const PipePointer& pipe);
+  void let_arrive(const PipePointer& pipe, std::optional<Bytes> message);
   void deliver_due(const PipePointer& pipe);
   void deliver_astray(const Node& from, Rank to, Bytes message, Duration longest_delay);
   void dial(Node& node, Rank peer, Duration backoff);
@@ -69,6 +71,7 @@ class Network {
   bool strikes(unsigned one_in) { return one_in != 0 && timeline_.chance().one_in(one_in); }
 
   Timeline& timeline_;
+  Capacity capacity_{timeline_};
   Duration longest_latency_;
   std::size_t socket_buffer_bytes_;
   Weather weather_;

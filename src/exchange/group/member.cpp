@@ -326,7 +326,7 @@ void Member::dispatch(Rank from, const Message& message) {
   } else if (verdict_spreader_.verdict()) {
     if (header.kind == Kind::status) verdict_spreader_.tell(from, false);
   } else if (header.kind == Kind::answer) {
-    watch_.on_answer(from);
+    watch_.on_answer(from, header.expected != 0);
   } else if (header.kind == Kind::receipt) {
     watch_.on_receipt(from);
   } else if (header.kind == Kind::status) {

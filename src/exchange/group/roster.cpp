@@ -11,6 +11,11 @@ namespace {
 constexpr unsigned epoch_random_bits = 24;
 /// A greeting, a challenge, its answer and the confirmation.
 constexpr std::uint64_t handshake_replies = 3;
+/// After so many greetings in vain, only one in so many is sent.
+constexpr unsigned slowest_greeting = 4;
+/// A rank that is found by knocks asks for about so many calls, and then for one in this time.
+constexpr int calls_at_once = 2;
+constexpr Duration time_for_a_call = std::chrono::seconds(2);
 /// This backlog is above all that streams leave with the transport, so only a peer that has long read nothing
 /// reaches it.
 std::size_t hopeless_backlog_bytes(const Transport& transport) {
@@ -82,7 +87,7 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   const std::optional<Message> message = unseal(bytes, run_, from, rank_);
   if (!message) return std::nullopt;
   const Header& header = message->header;
-  if (header.kind == Kind::knock) transmit(from, 0, Header{.kind = Kind::answer}, {});
+  if (header.kind == Kind::knock) answer_knock(from, header);
   if (header.kind >= Kind::knock) return header.kind == Kind::answer ? message : std::nullopt;
   const bool from_known = header.from == peers_[from].incarnation;
 
@@ -104,6 +109,17 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
     return message;
   }
   return std::nullopt;
+}
+
+// A rank whose link is full stays unheard, and all would find it in turn, which fills its link further.
+void Roster::answer_knock(Rank from, const Header& knock) {
+  const TimePoint now = scheduler_.now();
+  invited_until_ = std::max(invited_until_, now);
+  const bool is_free = shares_machine(from) || is_neighbour(from);
+  const bool invites =
+      knock.expected != 0 && (is_free || invited_until_ - now < calls_at_once * time_for_a_call);
+  if (invites && !is_free) invited_until_ += time_for_a_call;
+  transmit(from, 0, Header{.expected = invites, .kind = Kind::answer}, {});
 }
 
 bool Roster::is_outdated(Rank from, const Message& message) const {
@@ -195,9 +211,14 @@ void Roster::on_link(Rank peer) {
 }
 
 void Roster::repeat_greetings() {
-  for (Peer& peer : peers_) peer.greeted = false;
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {
+    Peer& peer = peers_[rank];
+    peer.unheard_for = peer.greeted && !peer.heard ? peer.unheard_for + 1 : 0;
+    if (peer.unheard_for > slowest_greeting && peer.unheard_for % slowest_greeting != 1) continue;
+    peer.greeted = peer.unheard_for > 0 && is_backed_up(rank);
+  }
   for (const Rank neighbour : neighbours_) {
-    if (!peers_[neighbour].heard) greet(neighbour, peers_[neighbour].incarnation, handshake_replies);
+    if (!peers_[neighbour].heard) introduce(neighbour);
   }
 }
 

@@ -42,6 +42,8 @@ class Roster {
   bool shares_machine(Rank rank) const;
   bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
   bool is_vacant(Rank peer) const { return transport_.is_vacant(peer); }
+  /// Whether earlier messages have yet to get there, so that a repeat would only queue behind them.
+  bool is_backed_up(Rank peer) const { return transport_.backlog(peer) > 0; }
   void hang_up(Rank peer) { transport_.hang_up(peer); }
   /// Whether the process known as `peer` is the one to share this epoch's streams with.
   bool is_partner(Rank peer) const {
@@ -63,21 +65,23 @@ class Roster {
   /// Sends to a known peer, or else greets it. Fills in the header's run, epoch and incarnations.
   void post(Rank to, Header header, ByteView payload = {});
   void post(Rank to, Kind kind, ByteView payload);
-  void knock(Rank at) { transmit(at, 0, {.kind = Kind::knock}, {}); }
+  /// With `would_call`, the answer says whether a call is welcome.
+  void knock(Rank at, bool would_call) { transmit(at, 0, {.expected = would_call, .kind = Kind::knock}, {}); }
   /// Asks who has the rank now, and what it has joined.
   void introduce(Rank to) { greet_once(to, peers_[to].incarnation); }
   /// Tells the neighbours that this process's launcher started that they were replaced with it.
   void dismiss_siblings();
   void on_link(Rank peer);
-  /// Greets again the neighbours that have not been heard in this epoch.
+  /// Greets again the neighbours that have not been heard in this epoch, ever more rarely.
   void repeat_greetings();
 
  private:
   struct Peer {
     Incarnation incarnation = 0;
     bool is_neighbour = false;
-    bool heard = false;    // in this epoch
-    bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
+    bool heard = false;             // in this epoch
+    bool greeted = false;           // lately, which bounds unprompted greetings
+    std::uint16_t unheard_for = 0;  // calls of repeat_greetings() since it was first greeted in vain
     Epoch joined = 0;
     std::uint64_t launcher = 0;
   };
@@ -85,6 +89,7 @@ class Roster {
   Machine machine() const { return transport_.machines().of(rank_); }
   std::uint64_t launcher() const { return launchers_[machine()]; }
   bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
+  void answer_knock(Rank from, const Header& knock);
   void on_hello(Rank from, const Header& header, const Hello& hello);
   void consider(Rank from, const Header& header, const Hello& hello);
   void admit(Rank from, const Header& header, const Hello& hello);
@@ -108,7 +113,8 @@ class Roster {
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-  std::vector<Epoch> consents_;  // since the last join
+  std::vector<Epoch> consents_;                 // since the last join
+  TimePoint invited_until_ = TimePoint::min();  // each call that a knock is told to make puts it off
 };
 
 }  // namespace spikemux::group

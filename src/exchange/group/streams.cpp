@@ -211,7 +211,7 @@ void Streams::query_overdue(unsigned patience) {
       if (out.kept.empty() || ++out.age <= patience) continue;
       if (out.queries >= eager_queries && out.age % calls_between_late_queries != 0) continue;
       ++out.queries;
-      post(to, stream, Kind::query);
+      if (!roster_.is_backed_up(to)) post(to, stream, Kind::query);
     }
   }
 }

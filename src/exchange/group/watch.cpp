@@ -35,6 +35,28 @@ constexpr unsigned knock_turns = spreads_within / Pump::tick;
 constexpr unsigned finds_in_a_tick = 2;
 constexpr std::size_t max_finds = 8;
 constexpr unsigned datagram_tests = 40;
+/// A probe that has had no answer is repeated ever more rarely, down to this.
+constexpr Duration slowest_probe_period = 1s;
+/// Ranks that are cut off together have found each other by then.
+constexpr Duration search_lasts = 2s;
+/// If so many knocks are answered by ranks that answer no probe, the links are slow, and not cut.
+constexpr unsigned most_unheard_answers = 3;
+/// A rank that has answered a knock may be slow to link.
+constexpr Duration find_given_up_after = 5s;
+
+/// A long round trip shows a queue, which each further probe would lengthen. So the peer is left
+/// alone for a multiple of the excess. At first that only keeps the queue short. Once the missing ranks have
+/// had their time to be named, it leaves most of a full link to the run.
+constexpr int first_yielding = 3;
+constexpr int later_yielding = 16;
+constexpr Duration yields_more_after = 2s;
+constexpr Duration usual_queue = 15ms;
+constexpr Duration longest_pause = 2s;
+
+Duration median_of(std::vector<Duration> times) {
+  std::ranges::sort(times);
+  return times.empty() ? 0s : times[(times.size() - 1) / 2];
+}
 
 bool lacks(const TaskState& task, Rank rank) { return std::ranges::count(task.missing, rank) > 0; }
 
@@ -60,7 +82,10 @@ Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
       timeout_(options.gives_up ? options.timeout : Duration::max()),
       progress_timeout_(options.gives_up ? options.progress_timeout : Duration::max()),
       signs_(machines.processes(), scheduler.now()),
-      summary_(Layout(machines), roster.rank()) {}
+      summary_(Layout(machines), roster.rank()),
+      tested_ranks_(Layout(machines).neighbours(machines.ranks_on(machines.of(roster.rank())).front())) {
+  std::erase_if(tested_ranks_, [&](Rank rank) { return roster.shares_machine(rank); });
+}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& tasks,
                                             const std::vector<Rank>& unresponsive) {
@@ -77,6 +102,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   find_stall(tasks);
   if (waited() < waited_before) alarmed_in_stall_ = {};
   if (stall_ && alarmed_since_) alarmed_in_stall_ += std::min(elapsed, stalled_after);
+  if (alarmed_since_) alarmed_since_step_ += std::min(elapsed, stalled_after);
   judge_progress(tasks);
   std::erase_if(holding_, [&](Rank rank) {
     return !lacks_in_background(tasks, rank) || unanswered_for(rank) < holds_after;
@@ -160,15 +186,22 @@ void Watch::choose_needed(const TaskStates& tasks, const std::vector<Rank>& unre
   if (!stall_) links_ = RankState::quiet;
 }
 
-// On an overloaded machine or network every peer is late, and an alarm would make that worse.
+// On an overloaded machine or network every peer is late, and an alarm would make that worse. Signs from
+// other machines come through a lower rank of this one, which alone may see that.
 void Watch::measure_slack() {
-  std::vector<Duration> times;
+  std::vector<Duration> of_all, of_remote;
+  slack_ = {};
   for (const Rank rank : needed_) {
     const Peer& peer = peers_[rank];
-    if (clock_ - peer.answered < settles_within) times.push_back(peer.round_trip);
+    if (clock_ - peer.answered >= settles_within + peer.pause) continue;
+    of_all.push_back(std::max<Duration>(2 * (peer.round_trip - Pump::tick), peer.pause));
+    if (!roster_.shares_machine(rank)) {
+      of_remote.push_back(peer.pause);
+    } else if (rank < roster_.rank()) {
+      slack_ = std::max(slack_, peer.slack);
+    }
   }
-  std::ranges::sort(times);
-  slack_ = times.empty() ? 0s : 2 * std::max<Duration>(times[(times.size() - 1) / 2] - Pump::tick, 0s);
+  slack_ = std::max({slack_, median_of(std::move(of_all)), median_of(std::move(of_remote))});
 }
 
 Duration Watch::with_slack(Duration usual) const { return usual + 4 * slack_; }
@@ -265,7 +298,7 @@ void Watch::read_signs() {
 
 void Watch::let_finds_go() {
   std::erase_if(found_, [&](Rank rank) {
-    if (alarmed_since_ && unanswered_for(rank) < with_slack(missing_after)) return false;
+    if (alarmed_since_ && unanswered_for(rank) < with_slack(find_given_up_after)) return false;
     if (needed_.contains(rank)) return true;
     peers_[rank].unanswered_since.reset();
     if (alarmed_since_) {
@@ -290,24 +323,40 @@ void Watch::close_quiet_links() {
 }
 
 // Ranks that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.
+// One that hears of few has many to knock at. It is most likely the one with the fault, so it soon slows
+// down, and at once if its links are slow.
 void Watch::knock() {
   const Duration limit = with_slack(spreads_within);
+  if (!alarmed_since_) searched_ = 0;
   if (!alarmed_since_ || clock_ - *alarmed_since_ < limit) return;
   finds_left_ = finds_in_a_tick;
 
   const std::vector<Rank> unheard = signs_.older_than(limit);
+  if (unheard.size() > 2 * searched_) {
+    searched_ = unheard.size();
+    search_began_ = clock_;
+    unheard_answers_ = 0;
+  }
+  const bool is_slow =
+      slack_ > 0s || unheard_answers_ >= most_unheard_answers || clock_ - search_began_ > search_lasts;
+  if (is_slow && clock_ - knocked_ < probe_period) return;
   const std::size_t heard = machines_.processes() - unheard.size();
   const std::size_t place =
       roster_.rank() - (std::ranges::lower_bound(unheard, roster_.rank()) - unheard.begin());
-  const std::size_t stride = heard * knock_turns;
+  const std::size_t stride = is_slow ? std::max(heard * knock_turns, unheard.size()) : heard * knock_turns;
   for (std::size_t i = (place * knock_turns + knock_turn_++) % stride; i < unheard.size(); i += stride) {
-    are_datagrams_blocked() ? send_status(unheard[i], true) : roster_.knock(unheard[i]);
+    calls_to_knock() ? send_status(unheard[i], true) : roster_.knock(unheard[i], true);
+    knocked_ = clock_;
   }
 }
 
-void Watch::on_answer(Rank from) {
-  do_datagrams_pass_ |= !roster_.shares_machine(from);
-  take_up(from);
+void Watch::on_answer(Rank from, bool asks_for_call) {
+  if (!roster_.shares_machine(from)) {
+    do_datagrams_pass_ = true;
+    lost_in_alarm_.reset();
+    unheard_answers_ += unanswered_for(from) >= probe_period ? 1 : 0;
+  }
+  if (asks_for_call) take_up(from);
 }
 
 void Watch::take_up(Rank found) {
@@ -318,13 +367,31 @@ void Watch::take_up(Rank found) {
 }
 
 // A firewall that lets only TCP through would hide the ranks behind a missing one. So each process knocks at
-// the next machine while all is well, and if that never answers, it calls where it would knock.
+// the next machine while all is well, and if that never answers, it calls where it would knock. An alarm may
+// come sooner than that, or later than the firewall, so each has a test of its own.
 void Watch::test_datagrams() {
-  if (machines_.count() == 1 || roster_.joined() == 0 || alarmed_since_) return;
+  if (machines_.count() == 1) return;
+  if (alarmed_since_) return test_datagrams_in_alarm();
+  lost_in_alarm_ = 0;
+  if (roster_.joined() == 0) return;
   if (do_datagrams_pass_ || are_datagrams_blocked() || unanswered_tests_++ % knock_turns != 0) return;
   const auto next = machines_.ranks_on((machines_.of(roster_.rank()) + 1) % machines_.count());
-  roster_.knock(next[roster_.rank() % next.size()]);
+  roster_.knock(next[roster_.rank() % next.size()], false);
 }
+
+// A lost test counts only while signs come quickly from there. Before the first join they may come by another
+// way, and the path may just be slow to open.
+void Watch::test_datagrams_in_alarm() {
+  if (!lost_in_alarm_ || calls_to_knock() || slack_ > 0s) return;
+  std::vector<Rank> quick;
+  std::ranges::copy_if(tested_ranks_, std::back_inserter(quick), [&](Rank rank) {
+    const bool is_linked = roster_.joined() != 0 || clock_ - peers_[rank].answered < probe_period;
+    return is_linked && signs_.age(rank) < probe_period;
+  });
+  if (!quick.empty()) roster_.knock(quick[(*lost_in_alarm_)++ % quick.size()], false);
+}
+
+bool Watch::calls_to_knock() const { return are_datagrams_blocked() || lost_in_alarm_ == knock_turns; }
 
 bool Watch::are_datagrams_blocked() const {
   return !do_datagrams_pass_ && unanswered_tests_ == datagram_tests;
@@ -340,10 +407,12 @@ void Watch::probe() {
   const bool has_news = std::exchange(has_news_, false) && is_suspicious();
   for (const Rank rank : watched()) {
     Peer& peer = peers_[rank];
-    const bool is_due = clock_ - std::max(peer.probed, peer.answered) >= probe_period;
+    const Duration quiet = clock_ - std::max(peer.probed, peer.answered);
+    const bool is_due = quiet >= std::clamp(unanswered_for(rank) / 2, probe_period, slowest_probe_period);
     const bool takes_the_lead = std::exchange(peer.has_probed, false) && rank < roster_.rank();
     const bool is_urgent = has_news || (alarmed_since_ && !peer.unanswered_since && !takes_the_lead);
-    if (!is_due && !is_urgent) continue;
+    if (quiet < peer.pause || (!is_due && !is_urgent)) continue;
+    if (peer.unanswered_since && peer.probed != long_ago && roster_.is_backed_up(rank)) continue;
     send_status(rank, true);
     peer.probed = clock_;
     if (!peer.unanswered_since) peer.unanswered_since = clock_;
@@ -366,7 +435,8 @@ void Watch::send_status(Rank to, bool wants_reply) {
       .wants_reply = wants_reply,
       .are_signs_complete = has_alarm_lasted() && now - last_tick_ < stalled_after,
       .signs = summary_.of(signs_, {spreads_within, with_slack(missing_after), !alarmed_since_}),
-      .missing = {certain_.begin(), certain_.end()}};
+      .missing = {certain_.begin(), certain_.end()},
+      .slack = std::min(slack_, longest_pause)};
   roster_.post(to, Kind::status, encode(status));
 }
 
@@ -376,6 +446,7 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   peer.stamp = status.stamp;
   peer.stamp_came = scheduler_.now();
   peer.has_probed |= status.wants_reply;
+  peer.slack = status.slack;
   blocked_channels_ = blocked_channels;
   if (status.awaits) awaited_until_[index_of(*status.awaits)] = clock_ + with_slack(missing_after);
 
@@ -389,10 +460,10 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   if (status.echo > peer.echo && status.echo <= stamp_) {
     const Duration echo_age = peer.stamp_came.time_since_epoch() - Duration(status.echo);
     peer.echo = status.echo;
-    peer.round_trip = std::max<Duration>(echo_age - status.echo_held, 0s);
+    note_round_trip(from, std::max<Duration>(echo_age - status.echo_held, 0s));
     peer.answered = clock_;
     peer.unanswered_since.reset();
-    if (are_datagrams_blocked() && !status.wants_reply) take_up(from);
+    if (calls_to_knock() && !status.wants_reply) take_up(from);
     renew_signs();
     // The echo may be left from an earlier stall, so the signs are no newer than what the peer last heard.
     signs_.merge(status.signs, std::max(peer.round_trip, echo_age - 2 * Pump::tick));
@@ -404,6 +475,20 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     if (!alarmed_since_ || certain_.size() > known) read_signs();
   }
   if (status.wants_reply) send_status(from, false);
+}
+
+// A single long one may be the peer's pause, or a lost packet.
+void Watch::note_round_trip(Rank from, Duration round_trip) {
+  Peer& peer = peers_[from];
+  const Duration lasting = std::min(std::exchange(peer.round_trip, round_trip), round_trip);
+  peer.least_round_trip = std::min(peer.least_round_trip, round_trip);
+  if (alarmed_since_step_ < yields_more_after || roster_.shares_machine(from)) {
+    peer.pause = first_yielding * (lasting - Pump::tick);
+  } else {
+    const Duration usual = std::min<Duration>(peer.least_round_trip + usual_queue, Pump::tick);
+    peer.pause = std::max<Duration>(later_yielding * (lasting - usual), peer.pause * 7 / 8 - 1ms);
+  }
+  peer.pause = std::clamp<Duration>(peer.pause, 0s, longest_pause);
 }
 
 void Watch::on_piece(Rank from) {
@@ -431,11 +516,16 @@ void Watch::on_contact(Rank peer) {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return;
   found->second.probed = long_ago;
-  found->second.stamp = 0;  // a new process may have another clock
+  found->second.stamp = 0;              // a new process may have another clock
+  if (calls_to_knock()) take_up(peer);  // A call to a stranger was only a greeting.
 }
 
 void Watch::set_done_step(Step step) {
   if (done_step_ == 0 && step > 0) saved_step_ = 0;
+  if (step > done_step_ && alarmed_since_step_ > 0s) {
+    alarmed_since_step_ = {};
+    for (auto& [rank, peer] : peers_) peer.pause = {};
+  }
   done_step_ = step;
 }
 

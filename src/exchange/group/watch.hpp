@@ -5,6 +5,9 @@
 // their neighbours in every tick, so a sign reaches everybody while it is young. A rank whose sign is old is
 // then missing. If it only lies behind a missing one, a knock finds it first, and the knocker probes it too.
 //
+// Trouble must not add to the load that may have caused it. A peer that answers slowly is probed less often,
+// and so is one that does not answer.
+//
 // On a slow link, a probe or its reply queues behind a long message. So the pieces of one count as an answer,
 // and their receiver sends receipts, which do too. Each end thus judges the direction that leads to it.
 #pragma once
@@ -58,7 +61,7 @@ class Watch {
   std::optional<Expiry> on_tick(Duration elapsed, const TaskStates& tasks,
                                 const std::vector<Rank>& unresponsive);
   void on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels);
-  void on_answer(Rank from);
+  void on_answer(Rank from, bool asks_for_call);
   void on_piece(Rank from);
   void on_receipt(Rank from);
   void on_contact(Rank peer);
@@ -98,6 +101,9 @@ class Watch {
     TimePoint stamp_came;
     std::uint64_t echo = 0;  // the newest of ours that came back
     Duration round_trip{};
+    Duration least_round_trip = std::chrono::hours(1);
+    Duration slack{};  // its own
+    Duration pause{};  // between an answer and the next probe
     Duration answered = long_ago;
     Duration probed = long_ago;
     Duration receipt_sent = long_ago;
@@ -113,6 +119,7 @@ class Watch {
   void find_stall(const TaskStates& tasks);
   void judge_progress(const TaskStates& tasks);
   void choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive);
+  void note_round_trip(Rank from, Duration round_trip);
   void measure_slack();
   void judge_links();
   void renew_signs();
@@ -122,6 +129,8 @@ class Watch {
   void knock();
   void take_up(Rank found);
   void test_datagrams();
+  void test_datagrams_in_alarm();
+  bool calls_to_knock() const;
   void probe();
   void send_receipts();
   void send_status(Rank to, bool wants_reply);
@@ -151,6 +160,7 @@ class Watch {
   Epoch joined_at_tick_ = 0;
   std::optional<Stall> stall_;
   Duration alarmed_in_stall_{};
+  Duration alarmed_since_step_{};
   std::vector<Rank> awaited_;  // in the stall, ascending
 
   std::map<Rank, Peer> peers_;
@@ -177,9 +187,15 @@ class Watch {
   bool is_somebody_slow_ = false;
 
   unsigned knock_turn_ = 0;
+  Duration knocked_ = long_ago;
+  Duration search_began_{};
+  std::size_t searched_ = 0;       // how many ranks were unheard then
+  unsigned unheard_answers_ = 0;   // since then, from other machines
   unsigned finds_left_ = 0;        // in this tick
   unsigned unanswered_tests_ = 0;  // of datagrams
   bool do_datagrams_pass_ = false;
+  std::vector<Rank> tested_ranks_;             // on the machines that this one has links to
+  std::optional<unsigned> lost_in_alarm_ = 0;  // tests of datagrams, unless one was answered
 };
 
 }  // namespace spikemux::group

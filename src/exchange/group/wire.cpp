@@ -68,6 +68,7 @@ Bytes encode(const Status& status) {
   writer.varint(status.wants_reply);
   writer.varint(status.are_signs_complete);
   writer.array(status.missing);
+  writer.varint(status.slack / std::chrono::milliseconds(1));
   put_signs(writer, status.signs);
   return bytes;
 }
@@ -85,6 +86,7 @@ Status decode_status(ByteView bytes, Rank size) {
   status.wants_reply = reader.varint() != 0;
   status.are_signs_complete = reader.varint() != 0;
   status.missing = reader.array<Rank>();
+  status.slack = std::chrono::milliseconds(static_cast<std::uint16_t>(reader.varint()));
   status.signs = get_signs(reader, size);
   return status;
 }

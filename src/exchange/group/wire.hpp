@@ -58,7 +58,9 @@ struct Header {
   Incarnation from = 0;
   Incarnation to = 0;
   Sequence sequence = 0;
-  Sequence expected = 0;  ///< Acknowledges all earlier fragments of the stream's opposite direction.
+  /// Acknowledges all earlier fragments of the stream's opposite direction. In a knock, 1 offers a call, and
+  /// in its answer, 1 asks for that.
+  Sequence expected = 0;
   Kind kind = Kind::fragment;
   StreamId stream = 0;
   std::uint8_t version = protocol_version;
@@ -96,6 +98,7 @@ struct Status {
   bool are_signs_complete = false;  ///< The sender has been awake in an alarm until all had got round.
   std::vector<LifeSign> signs;      ///< By rank.
   std::vector<Rank> missing = {};   ///< Those that it is certain of, while its signs are not complete.
+  Duration slack{};                 ///< That the sender gives its peers, in whole milliseconds.
 };
 
 /// How the run ended.

@@ -118,6 +118,16 @@ bool LargeRun::all_know_that_datagrams_are_blocked() const {
   return all([](const Process& process) { return process.communicator->liveness().datagrams_blocked; });
 }
 
+double LargeRun::load_in_long_pause(Machine machine, Rank paused) {
+  constexpr Duration measured = 8s;
+  current_[paused]->pauses = 1;
+  timeline_.sleep(4s);
+  capacity().take_most_packets();
+  timeline_.sleep(measured);
+  timeline_.after(0s, [this, paused] { timeline_.unpause(*current_[paused]); });
+  return static_cast<double>(capacity().packets_of(machine)) / to_seconds(measured);
+}
+
 Phase LargeRun::pause(const Ranks& ranks, std::optional<Duration> lasts, const Ranks& first) {
   for (const Rank rank : first) current_[rank]->pauses = 1;
   if (!first.empty()) timeline_.sleep(3s);

@@ -36,6 +36,10 @@ class LargeRun {
   /// At random, ascending.
   std::vector<Machine> draw_machines(Machine count);
 
+  Capacity& capacity() { return network_.network().capacity(); }
+  /// The packets a second on a machine's link, once `paused` has been so for a while. The pause then ends.
+  double load_in_long_pause(Machine machine, Rank paused);
+
   /// Until all simulate, or else until all wait for the `absent`, which then never start.
   Phase start(const Ranks& absent = {});
   /// An interval and its checkpoint.

@@ -207,6 +207,36 @@ TEST(LargeRuns, NoticeBlockedDatagramsAndStillNameExactlyTheMissing) {
   });
 }
 
+TEST(LargeRuns, NameExactlyARankThatIsPausedBeforeDatagramsAreKnownToBeBlocked) {
+  const LargeRun whole(make_machines(36, 3), {.blocks_datagrams = true}, [](LargeRun& run) {
+    run.start();
+    ASSERT_FALSE(run.all_know_that_datagrams_are_blocked());
+    expect_in_time(run.pause({12}, 4s));
+  });
+}
+
+TEST(LargeRuns, LeaveASlowLinkRoomInALongWait) {
+  const LargeRun whole(make_machines(32, 32), {}, [](LargeRun& run) {
+    run.start();
+    for (Machine machine = 0; machine < 32; ++machine)
+      run.capacity().limit(machine, {.packets_a_second = machine == 15 ? 115U : 100'000U, .queue = 100});
+    EXPECT_LT(run.load_in_long_pause(15, 2), 115);
+    EXPECT_TRUE(run.save().has_settled);
+  });
+}
+
+TEST(LargeRuns, KnockEverLessFromAMachineThatHearsNobody) {
+  const auto knocks_in = [](Duration cut) {
+    Costs costs;
+    const LargeRun whole(make_machines(64, 64), {}, [&](LargeRun& run) {
+      run.start();
+      costs = run.cut_off({20}, cut).costs;
+    });
+    return costs.datagrams;
+  };
+  EXPECT_LE(knocks_in(9s), knocks_in(4s) + 5 * 5);
+}
+
 TEST(LargeRuns, OutlastTwoCutsWithOneStepBetweenThem) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     const LargeRun whole(make_machines(2, 2), {.seed = seed}, [](LargeRun& run) {
