@@ -122,6 +122,37 @@ TEST_F(Status, WithoutALauncherADeadRankIsMissedAndAFailedOneEndsTheRun) {
   EXPECT_EQ(read().state, State::failed);
 }
 
+TEST_F(Status, TheLargerSideOfACutIsBelievedOrElseTheFirst) {
+  const auto named_with = [&](const std::vector<Rank>& side, const std::vector<Rank>& rest) {
+    std::vector<std::optional<StatusFile>> ranks;
+    for (const auto& [own, others] : {std::pair(side, rest), std::pair(rest, side)}) {
+      for (const Rank rank : own)
+        ranks.push_back(process({.index = rank, .state = State::waiting, .epoch = 1, .waiting_for = others}));
+    }
+    return read().waiting_for;
+  };
+  EXPECT_THAT(named_with({0}, {1, 2, 3}), ElementsAre(0));
+  EXPECT_THAT(named_with({1, 2}, {0, 3}), ElementsAre(1, 2));
+}
+
+TEST_F(Status, TheHalfThatHasLostDoesNotHideTheOneThatRuns) {
+  const auto winner = process({.role = Role::launcher,
+                               .index = 1,
+                               .launcher = 1,
+                               .state = State::running,
+                               .generation = 1,
+                               .evicted = {0}});
+  const auto running =
+      process({.index = 1, .launcher = 1, .state = State::running, .epoch = 2, .generation = 1});
+  auto loser = process({.role = Role::launcher, .launcher = 2, .state = State::running, .generation = 2});
+  auto waiting = process({.launcher = 2, .state = State::waiting, .waiting_for = {1}, .generation = 2});
+  for (int look = 0; look < 2; ++look, loser.reset(), waiting.reset()) {
+    EXPECT_EQ(read().state, State::running);
+    EXPECT_THAT(read().waiting_for, IsEmpty());
+    EXPECT_THAT(read().evicted, ElementsAre(0));
+  }
+}
+
 TEST_F(Status, RanksDoNotOutliveTheirLauncher) {
   auto parent = launcher();
   const auto rank = process({.launcher = 1, .state = State::running});

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -84,6 +85,27 @@ Step newest_done_step(const Statuses& statuses) {
       newest = std::max(newest, {status.epoch, status.done_step});
   }
   return newest.second;
+}
+
+/// A half that has lost the witness to the other goes back to a generation of all machines. That has a higher
+/// number than the one that runs without them, but no rank has joined it.
+void drop_losing_side(Statuses& statuses) {
+  const auto progress = [](const ProcessStatus& status) {
+    return std::tuple(status.role == Role::rank && status.epoch != 0, status.generation, status.done_step);
+  };
+  const auto furthest = std::ranges::max_element(statuses, {}, progress);
+  if (furthest == statuses.end() || !std::get<bool>(progress(*furthest))) return;
+  const auto winner = std::ranges::find_if(statuses, [&](const ProcessStatus& status) {
+    return status.role == Role::launcher && status.launcher == furthest->launcher;
+  });
+  if (winner == statuses.end()) return;
+  std::set<std::uint64_t> losers;
+  for (const ObservedStatus& status : statuses) {
+    if (status.role == Role::launcher && status.generation > 0 && status.generation >= winner->generation &&
+        status.launcher != winner->launcher && std::ranges::count(winner->evicted, status.index) > 0)
+      losers.insert(status.launcher);
+  }
+  std::erase_if(statuses, [&](const ProcessStatus& status) { return losers.contains(status.launcher); });
 }
 
 /// In a shared folder, an evicted machine may live on or be resumed. Its ranks' numbers are now others'.
@@ -177,10 +199,31 @@ bool is_rebuilding(const ProcessStatus& rank, const Statuses& current) {
          });
 }
 
+/// In a shared folder, each side of a cut names the other. The larger is believed, or else the one with the
+/// first rank, which renews the witness. Gives the ranks of the others.
+std::set<Rank> ranks_not_believed(const Statuses& current) {
+  std::vector<const ProcessStatus*> waiting;
+  std::map<Rank, unsigned> times_named;
+  for (const ObservedStatus& status : current) {
+    if (status.role != Role::rank || status.is_absent || has_ended(status.state) ||
+        status.waiting_for.empty())
+      continue;
+    waiting.push_back(&status);
+    for (const Rank rank : status.waiting_for) ++times_named[rank];
+  }
+  if (waiting.empty()) return {};
+  const ProcessStatus& believed =
+      *std::ranges::min(waiting, {}, [&](const ProcessStatus* status) { return times_named[status->index]; });
+  std::set<Rank> others(believed.waiting_for.begin(), believed.waiting_for.end());
+  others.erase(believed.index);
+  return others;
+}
+
 void describe_live_run(const Statuses& current, RunStatus& run) {
   const Digest boot = this_boot();
   std::set<Rank> awaited;
   std::set<Rank> builders;
+  const std::set<Rank> not_believed = ranks_not_believed(current);
   bool started = false;
   for (const ObservedStatus& status : current) {
     const bool is_rank = status.role == Role::rank;
@@ -191,7 +234,8 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
       continue;
     }
     if (!status.witness_away.empty()) run.witness_away = status.witness_away;
-    awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
+    if (!is_rank || !not_believed.contains(status.index))
+      awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
     if (is_rank && status.state == State::building) builders.insert(status.index);
     started |= is_rank && has_started(status);
   }
@@ -226,7 +270,8 @@ void look_anew_at_run(const Path& folder) {
 
 RunStatus read_run_status(const Path& folder) {
   look_anew_at_run(folder);
-  const Statuses all = observe_processes(folder);
+  Statuses all = observe_processes(folder);
+  drop_losing_side(all);
   forget_missing_names(folder);  // Ranks that have ended have left a report.
   if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   const std::optional<Ending> ending = read_ending(folder);
