@@ -1,11 +1,12 @@
 // A few members on a network that the test switches, tick by tick.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include <deque>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "launch/agreement/agreement.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -20,8 +21,9 @@ Terms newest_terms(const States& states) {
 
 class Members final : Scheduler {
  public:
-  Members(Machine count, std::optional<Duration> evict_after)
-      : evict_after_(evict_after),
+  /// Only the first machine has the `timeout`.
+  Members(Machine count, std::optional<Duration> evict_after, Duration timeout = Duration::max())
+      : limits_{evict_after, timeout},
         machines_(Machines::in_blocks(std::vector<std::string>(count), count)),
         ends_(count) {
     for (Machine machine = 0; machine < count; ++machine) start(machine, {History::blank(count)});
@@ -44,6 +46,10 @@ class Members final : Scheduler {
 
   Agreement& operator[](Machine machine) { return ends_[machine]->agreement; }
 
+  MachineSet left_out(Machine by = 0) {
+    return without(all_machines(ends_.size()), (*this)[by].own().history.latest().machines);
+  }
+
   void run_for(Duration time) {
     for (const TimePoint end = now_ + time; now_ < end; now_ += turn_period) {
       for (const auto& each : ends_) each->agreement.turn();
@@ -51,7 +57,9 @@ class Members final : Scheduler {
   }
 
   std::set<Machine> cut_off;
-  std::set<Machine> loses_large_packets;
+  bool tells_of_new_links = false;  ///< After a cut, as a real transport does.
+  std::map<Machine, Duration> delay_to;
+  std::map<Machine, unsigned> messages_to;
   Duration turn_period = tick / 5;
 
  private:
@@ -61,28 +69,37 @@ class Members final : Scheduler {
           self(machine),
           agreement(*this, members, state,
                     {.draft = newest_terms, .look_at_ranks = [ranks] { return ranks; }},
-                    {state.phase == Phase::running ? members.evict_after_ : std::nullopt}) {}
+                    state.phase == Phase::running ? members.limits_of(machine) : Limits()) {}
 
     Rank rank() const override { return self; }
     const Machines& machines() const override { return all.machines_; }
     void send(Rank to, std::span<const ByteView> parts) override {
-      if (all.cut_off.contains(self) || all.cut_off.contains(to)) return;
-      const bool is_narrow = all.loses_large_packets.contains(self) || all.loses_large_packets.contains(to);
-      if (is_narrow && parts[0].size() > 1400) return;
-      all.ends_[to]->inbox.emplace_back(self, Bytes(parts[0].begin(), parts[0].end()));
+      all.messages_to[to] += all.cut_off.contains(self) ? 0 : 1;
+      if (is_cut_from(to)) return void(lost_to.insert(to));
+      all.ends_[to]->inbox.emplace_back(all.now_ + all.delay_to[to], self,
+                                        Bytes(parts[0].begin(), parts[0].end()));
     }
     std::size_t backlog(Rank /*to*/) const override { return 0; }
+    bool is_cut_from(Machine other) const {
+      return all.cut_off.contains(self) || all.cut_off.contains(other);
+    }
     void poll(Receiver& receiver) override {
-      for (const auto& [from, message] : std::exchange(inbox, {})) receiver.on_message(from, message);
+      for (const Machine other : std::exchange(lost_to, {}))
+        is_cut_from(other) || !all.tells_of_new_links ? void(lost_to.insert(other)) : receiver.on_link(other);
+      for (; !inbox.empty() && std::get<TimePoint>(inbox.front()) <= all.now_; inbox.pop_front())
+        receiver.on_message(std::get<Machine>(inbox.front()), std::get<Bytes>(inbox.front()));
     }
     void wait(Duration /*limit*/, bool /*spin*/) override {}
     void wake() override {}
 
     Members& all;
     Machine self;
-    std::vector<std::pair<Machine, Bytes>> inbox;
+    std::set<Machine> lost_to;
+    std::deque<std::tuple<TimePoint, Machine, Bytes>> inbox;
     Agreement agreement;
   };
+
+  Limits limits_of(Machine machine) const { return machine == 0 ? limits_ : Limits{limits_.evict_after}; }
 
   TimePoint now() override { return now_; }
   void sleep(Duration duration) override { now_ += duration; }
@@ -90,7 +107,7 @@ class Members final : Scheduler {
   std::unique_ptr<Signal> make_signal() override { return {}; }
   std::uint64_t random() override { return ++draws_; }
 
-  std::optional<Duration> evict_after_;
+  Limits limits_;
   std::uint64_t draws_ = 0;
   Machines machines_;
   TimePoint now_;
@@ -100,18 +117,100 @@ class Members final : Scheduler {
 constexpr RankHealth simulating{.joined = 5, .started = 5};
 constexpr RankHealth held_up{.joined = 5, .started = 5, .are_held_up = true};
 
-TEST(Agreement, AMachineThatLosesLargePacketsGoesAndItsPartnerStays) {
-  Members members(6, 3s);
-  members.start_ranks(held_up);
-  members.loses_large_packets = {1};
-  for (const auto& [end, far] : {std::pair<Machine, Machine>{1, 4}, {4, 1}}) {  // Only copies are large.
+/// The ranks of each end wait for the other in vain.
+void cut_ranks(Members& members, Machine one, Machine other) {
+  for (const auto& [end, far] : {std::pair(one, other), std::pair(other, one)}) {
     RankHealth ranks = held_up;
     ranks.unreachable = far;
     members.start(end, MemberState(members[end].own()), ranks);
   }
-  members.run_for(6s);
-  const MachineSet evicted = without(all_machines(6), members[0].own().history.latest().machines);
-  SKIP_AS_OPEN_BUG(1200, evicted, testing::Contains(4));
+}
+
+TEST(Agreement, NoMachineGetsMoreMessagesAmongMoreMachines) {
+  const auto most_in_a_second = [](Machine count) {
+    Members members(count, 20s);
+    members.start_ranks(held_up);
+    members.cut_off = {9};
+    cut_ranks(members, 11, 12);
+    members.run_for(3s);
+    members.messages_to.clear();
+    members.run_for(4s);
+    return std::ranges::max(members.messages_to | std::views::values) / 4;
+  };
+  for (const Machine count : {16, 128}) EXPECT_LE(most_in_a_second(count), 40) << count;
+}
+
+TEST(Agreement, ASilentMachineIsCalledEverMoreRarely) {
+  Members members(3, 60s);
+  members.start_ranks(held_up);
+  members.cut_off = {2};
+  members.run_for(5s);
+  members.messages_to.clear();
+  members.run_for(20s);
+  EXPECT_LE(members.messages_to[2], 2 * 10);
+}
+
+// One machine or another has always only just fallen silent.
+TEST(Agreement, TheDeadGoBeforeTheEndOfACut) {
+  Members members(9, 4s);
+  members.tells_of_new_links = true;
+  members.start_ranks(held_up);
+  cut_ranks(members, 1, 2);
+  for (Machine ticks = 0; ticks < 40 && members.left_out().empty(); ++ticks) {
+    members.cut_off = {3, 4 + ticks / 5 % 5, 4 + (ticks / 5 + 1) % 5};
+    members.run_for(tick);
+  }
+  EXPECT_EQ(members.left_out(), MachineSet{3});
+}
+
+TEST(Agreement, ACutAtAMachineWithSlowAnswersMustLastLonger) {
+  Members members(6, 4s);
+  members.start_ranks(held_up);
+  members.delay_to[4] = 300ms;
+  cut_ranks(members, 1, 4);
+  members.run_for(10s);
+  EXPECT_THAT(members.left_out(), testing::IsEmpty());
+  members.run_for(10s);
+  EXPECT_EQ(members.left_out(), MachineSet{4});
+}
+
+TEST(Agreement, AnOverloadedMachineStaysBesideADeadOne) {
+  for (const Machine count : {4, 24}) {
+    Members members(count, 1s);
+    members.start_ranks(held_up);
+    members.delay_to[1] = 700ms;
+    members.run_for(10s);
+    members.cut_off = {2};
+    members.run_for(10s);
+    EXPECT_EQ(members.left_out(), MachineSet{2}) << count;
+  }
+}
+
+TEST(Agreement, AFirstMachineWhoseLinkFlapsBarsNoEviction) {
+  Members members(5, 10s);
+  members.tells_of_new_links = true;
+  members.start_ranks(held_up);
+  for (int turn = 0; turn < 2; ++turn) {
+    members.cut_off = {3};
+    members.run_for(5s);
+    members.cut_off = {0, 3};
+    members.run_for(2s);
+  }
+  members.cut_off = {3};
+  members.run_for(2s);
+  EXPECT_EQ(members.left_out(4), MachineSet{3});
+}
+
+TEST(Agreement, MachinesThatComeAndGoDoNotPutTheTimeoutOffForEver) {
+  Members members(7, 5s, 10s);
+  members.tells_of_new_links = true;
+  members.start_ranks({.joined = 5, .started = 5, .are_held_up = true, .miss_others = true});
+  for (Machine turn = 0; turn < 20 && members[0].dismissal() == Dismissal::none; ++turn) {
+    members.cut_off = {1 + turn % 6, 1 + (turn + 1) % 6};
+    members.run_for(2s);
+  }
+  EXPECT_THAT(members.left_out(), testing::IsEmpty());
+  EXPECT_EQ(members[0].dismissal(), Dismissal::no_answer);
 }
 
 TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
@@ -169,6 +268,15 @@ TEST(Agreement, AFirstMachineWhoseRanksHangWakesTheOthers) {
   members.start(0, members[0].own(), {.joined = 5, .started = 5, .are_working = false});
   members.run_for(5s);
   EXPECT_EQ(members[1].own().history.latest().machines, (MachineSet{1, 2}));
+}
+
+TEST(Agreement, AStopReachesAllWhileTheirRanksBuild) {
+  Members members(20, {});
+  members.start_ranks({.joined = 5});
+  members[7].request_stop(Stop::urgent);
+  members.run_for(1500ms);
+  for (Machine machine = 0; machine < 20; ++machine)
+    EXPECT_EQ(members[machine].own().stop, Stop::urgent) << machine;
 }
 
 TEST(Agreement, LateTurnsDoNotAddUpInALongWait) {

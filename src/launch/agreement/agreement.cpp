@@ -6,16 +6,12 @@
 namespace spikemux::launch {
 namespace {
 
-/// For so many ticks after its last message, a machine counts as present.
-constexpr std::uint32_t ticks_present = 4;
-/// A machine that answers every call has sent a message within so many ticks.
-constexpr std::uint32_t ticks_answering = 2;
+/// A call that is needed no more may just be slow, and be needed again before so many ticks have passed.
+constexpr std::uint32_t ticks_to_hang_up = 20;
 /// A machine that reads nothing gets no more messages.
 constexpr std::size_t most_backlog_bytes = 64 << 10;
 /// Beyond so many machines, a search that has had no answer at all widens slowly.
 constexpr Machine quick_search_width = 32;
-
-void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
 /// Whether `state` shows that the run has gone on without `machine`. A generation that has not yet run may
 /// still fail and need the machine, unless its ranks hang.
@@ -67,7 +63,8 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       callbacks_(std::move(callbacks)),
       limits_(limits),
       silences_(machine_count_),
-      next_tick_(scheduler.now()) {
+      next_tick_(scheduler.now()),
+      hearsay_(machine_count_, scheduler.now()) {
   own_.progress_timeout = limits.progress_timeout;
   own_.takes_machines_in |= limits.evict_after.has_value();
 }
@@ -80,18 +77,18 @@ void Agreement::turn() {
   transport_.poll(*this);
   // Only now, since a message may tell of an epoch that the ranks have only just joined.
   const Step saved = ranks_.saved;
-  if (callbacks_.look_at_ranks) look_at_ranks();
+  if (has_ranks()) look_at_ranks();
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   find_disk_mates();
   if (ranks_.saved != saved && saved != 0 && !ranks_.are_ending) take_machines_in();
   const bool is_tick = scheduler_.now() >= next_tick_;
-  if (is_tick) own_.starved = starved();
-  if (is_tick) make_calls();
+  // Ticks are the clock of a long wait, so a late one is made up for. A pause is not.
+  if (is_tick) next_tick_ = std::max(next_tick_ + tick, scheduler_.now() + tick / 2);
+  if (is_tick) has_ranks() ? tick_in_run() : call_at_start();
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
-  if (is_tick || !senders.empty()) lead_or_follow(is_tick);
-  if (is_tick && limits_.evict_after) give_up_in_time();
+  if (!has_ranks() && (is_tick || !senders.empty())) lead_or_follow();
   for (const Machine from : senders) {
     if (states_.at(from).wants_answer) tell(from);
   }
@@ -99,11 +96,14 @@ void Agreement::turn() {
 
 void Agreement::look_at_ranks() {
   const RankHealth before = std::exchange(ranks_, callbacks_.look_at_ranks());
-  if (!ranks_.are_stuck() || ranks_.intervals != before.intervals) waited_for_slow_ = waited_for_silent_ = {};
+  if (!ranks_.are_stuck() || ranks_.intervals != before.intervals)
+    waited_for_slow_ = waited_for_silent_ = expected_for_ = {};
   own_.learn_from(ranks_, Generation(own_.history.latest()));
   own_.has_working_ranks = ranks_.are_working || !limits_.evict_after;
   own_.has_held_up = ranks_.has_held_up;
-  own_.unreachable = ranks_.unreachable;
+  own_.has_starved_ranks = ranks_.are_starved;
+  const bool is_cut_off = ranks_.unreachable && hearsay_.state_of(*ranks_.unreachable) != nullptr;
+  own_.unreachable = is_cut_off ? ranks_.unreachable : std::nullopt;
 }
 
 void Agreement::find_disk_mates() {
@@ -111,26 +111,6 @@ void Agreement::find_disk_mates() {
   if (!own_.disk_mates.empty()) return;
   own_.disk_mates = those_of(all_machines(machine_count_),
                              [&](Machine each) { return each == self_ || callbacks_.shares_disk(each); });
-}
-
-MachineSet Agreement::outside() const {
-  return those_of(without(all_machines(machine_count_), own_.history.latest().machines),
-                  [&](Machine machine) {
-                    if (!own_.takes_machines_in || !is_heard(machine)) return false;
-                    const MemberState& state = states_.at(machine);
-                    return state.waits_outside && state.objection.empty() && state.stop == Stop::none;
-                  });
-}
-
-void Agreement::take_machines_in() {
-  History history = own_.history;
-  const Generation& present = history.ran;
-  if (!history.entered.empty() || present.machines.front() != self_ || own_.stop != Stop::none) return;
-  MachineSet machines = filled(present.machines, outside(), machine_count_ - limits_.spares);
-  if (machines == present.machines) return;
-  history.entered.push_back({present.number + 1, std::move(machines)});
-  enter(history);
-  for (const Machine machine : without(history.latest().machines, {self_})) tell(machine);
 }
 
 /// A command that differs from the run's is refused now, and not when the machine is needed.
@@ -163,19 +143,6 @@ void Agreement::request_stop(Stop stop) {
   tell_all_present();
 }
 
-// Each machine is believed of itself, and a lower leader of all, so no word can keep itself alive by going
-// round.
-MachineSet Agreement::starved() const {
-  const Machine led_by = leader().value_or(self_);
-  const auto says = [&](Machine speaker, Machine machine) {
-    return is_heard(speaker) && contains(states_.at(speaker).starved, machine);
-  };
-  return those_of(own_.history.latest().machines, [&](Machine machine) {
-    if (machine == self_) return ranks_.are_starved;
-    return says(machine, machine) || (led_by < self_ && says(led_by, machine));
-  });
-}
-
 MachineSet Agreement::silent_at_start() const {
   const Machine first = own_.history.latest().machines.front();
   if (first == self_) return own_.unready;
@@ -184,10 +151,7 @@ MachineSet Agreement::silent_at_start() const {
 
 // Under mpirun or srun, the first rank stops listening once it has started, and its last word may be lost.
 bool Agreement::may_start() const {
-  const auto has_started = [&](const auto& entry) {
-    return entry.second.phase >= Phase::running && is_fellow(entry.second);
-  };
-  if (std::ranges::any_of(states_, has_started)) return true;
+  if (has_fellow_started()) return true;
   const MachineSet& machines = own_.history.latest().machines;
   if (machines.front() != self_) return transport_.is_vacant(machines.front());
   return std::ranges::all_of(machines,
@@ -198,6 +162,7 @@ bool Agreement::may_start() const {
 void Agreement::keep_start_together() {
   const MachineSet& machines = own_.history.latest().machines;
   own_.unready.clear();
+  if (machines.front() == self_ && has_fellow_started()) return;  // The others call it.
   if (machines.front() != self_) {
     if (silences_[machines.front()].since_message > ticks_answering) call(machines.front());
     return;
@@ -222,7 +187,10 @@ void Agreement::on_message(Rank from, ByteView message) {
   std::optional<MemberState> state = MemberState::decode(message, machine_count_, now);
   if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
   Silence& silence = silences_[from];
-  silence.unanswered_calls = 0;
+  // At a start, a machine is present only by its own messages, so a slow one must put no call off.
+  calls_.on_message(from, state->wants_answer, has_ranks(), now);
+  if (has_ranks() && state->phase != Phase::gone) note_for_others(from, *state);
+  state->hearsay = {};
   if (state->phase == Phase::reading) {
     silence.since_reading = 0;
     return own_.terms ? void() : request_stop(state->stop);
@@ -236,7 +204,6 @@ void Agreement::on_message(Rank from, ByteView message) {
   if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
     callbacks_.on_objection(from, state->objection);
   }
-  if (state->wants_answer) silence.since_call = 0;
   silence.since_message = 0;
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
@@ -262,7 +229,8 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
 bool Agreement::heeds_stop_of(Machine from, const MemberState& state) const {
   if (!own_.terms) return !state.terms && !state.waits_outside && !own_.waits_outside;
   if (!is_fellow(state) || !contains(own_.history.latest().machines, from)) return false;
-  return own_.phase < Phase::running ? state.phase < Phase::running : ranks_.are_stuck();
+  return own_.phase < Phase::running ? state.phase < Phase::running
+                                     : has_ranks() && ranks_.need_help_to_stop();
 }
 
 /// The machine that gave this one its terms may be out of `later`'s sight, and would give them to the next.
@@ -311,45 +279,30 @@ void Agreement::consider(Machine from, const MemberState& state) {
   enter(history);
 }
 
-void Agreement::lead_or_follow(bool is_tick) {
+void Agreement::lead_or_follow() {
   const std::optional<Machine> led_by = leader();
-  const bool leads = led_by == self_ && is_active();
-  if (!leads || search_width_ < machine_count_) eviction_.reset();
-  if (leads && (is_tick || !own_.terms)) {
-    const Eviction::Roll roll = call_roll();
-    if (!own_.terms) draft_terms(roll.present);
-    if (limits_.evict_after && search_width_ == machine_count_) evict(roll);
+  if (led_by == self_ && is_active()) {
+    States present;
+    MachineSet absent;
+    for (const Machine machine : own_.history.latest().machines) {
+      if (is_present(machine)) {
+        present.emplace_hint(present.end(), machine, machine == self_ ? &own_ : &states_.at(machine));
+      } else {
+        absent.push_back(machine);
+      }
+    }
+    note_missing(absent, those_of(absent, [&](Machine machine) { return is_reading(machine); }));
+    draft_terms(present);
+  } else if (led_by && led_by != self_) {
+    own_.missing = states_.at(*led_by).missing;
+    own_.missing_are_reading = states_.at(*led_by).missing_are_reading;
   }
-  own_.evicting_leader = eviction_ && eviction_->is_expected() ? led_by : std::nullopt;
-  own_.to_call = eviction_ ? eviction_->to_call() : MachineSet();
-  // It may not reach enough others to leave itself out.
-  own_.stands_aside =
-      ranks_.are_stuck() && (own_.stands_aside || (eviction_ && eviction_->blames_cuts_on(self_)));
-  if (eviction_) own_.obstacle = eviction_->obstacle();
-  if (!led_by || led_by == self_) return;
-  const MemberState& leaders = states_.at(*led_by);
-  own_.missing = leaders.missing;
-  own_.missing_are_reading = leaders.missing_are_reading;
-  own_.evicting_leader = leaders.evicting_leader;
-  own_.obstacle = leaders.obstacle;
 }
 
-Eviction::Roll Agreement::call_roll() {
-  Eviction::Roll roll;
-  for (const Machine machine : outside()) roll.outside.emplace(machine, &states_.at(machine));
-  MachineSet silent;
-  for (const Machine machine : united(own_.history.ran.machines, own_.history.latest().machines)) {
-    if (is_present(machine)) {
-      roll.present.emplace_hint(roll.present.end(), machine, machine == self_ ? &own_ : &states_.at(machine));
-      if (machine != self_ && silences_[machine].since_message > ticks_answering)
-        roll.late.push_back(machine);
-    } else if (contains(own_.history.latest().machines, machine)) {
-      (is_reading(machine) ? roll.reading : silent).push_back(machine);
-    }
-  }
-  own_.missing_are_reading = silent.empty() && !roll.reading.empty();
-  own_.missing = own_.missing_are_reading ? roll.reading : silent;
-  return roll;
+void Agreement::note_missing(const MachineSet& absent, const MachineSet& reading) {
+  const MachineSet silent = without(absent, reading);
+  own_.missing_are_reading = silent.empty() && !absent.empty();
+  own_.missing = own_.missing_are_reading ? absent : silent;
 }
 
 void Agreement::draft_terms(const States& present) {
@@ -379,83 +332,34 @@ void Agreement::draft_terms(const States& present) {
   tell_all_present();
 }
 
-void Agreement::evict(const Eviction::Roll& roll) {
-  // The two ends of a cut link may both lead, and would split their followers.
-  const auto follows_lower = [&](const auto& entry) {
-    return entry.second->evicting_leader.value_or(self_) < self_;
-  };
-  if (std::ranges::any_of(roll.present, follows_lower)) return eviction_.reset();
-  if (!eviction_) eviction_.emplace(own_, limits_, machine_count_);
-  const std::optional<History> proposal = eviction_->on_tick(roll);
-  History history = own_.history;
-  if (!proposal || !history.follow(*proposal)) return;
-  enter(history);
-  tell_all_present();
-  if (!contains(history.latest().machines, self_)) dismissal_ = Dismissal::evicted;
-}
-
-bool Agreement::waits_in_vain() const {
-  return ranks_.are_stuck() && !own_.evicting_leader && dismissal_ == Dismissal::none;
-}
-
-void Agreement::give_up_in_time() {
-  if (!waits_in_vain()) return;
-  (ranks_.miss_others || !ranks_.are_working ? waited_for_silent_ : waited_for_slow_) += tick;
-  if (waited_for_silent_ >= limits_.timeout ||
-      std::min(waited_for_slow_, ranks_.waited) >= limits_.progress_timeout)
-    give_up();
-}
-
-// The others would otherwise take this member for the one that is in the way.
-void Agreement::give_up() {
-  own_.gives_up = true;
-  tell_all_present();
-  dismissal_ = waited_for_silent_ >= waited_for_slow_ ? Dismissal::no_answer : Dismissal::no_progress;
-}
-
-void Agreement::make_calls() {
-  // Ticks are the clock of a long wait, so a late one is made up for. A pause is not.
-  next_tick_ = std::max(next_tick_ + tick, scheduler_.now() + tick / 2);
+void Agreement::call_at_start() {
   own_.waits_outside &= std::ranges::any_of(
       states_, [&](const auto& entry) { return entry.second.terms && is_heard(entry.first); });
-  const std::optional<Machine> led_by = leader();
-  const bool is_active = this->is_active();
-  const bool searches = is_active && led_by.value_or(self_) == self_;
-  search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
+  const Machine led_by = leader().value_or(self_);
+  search_width_ = is_active() && led_by == self_ ? std::min(next_search_width(), machine_count_) : 0;
+  MachineSet wanted = is_active() && led_by != self_ ? MachineSet{led_by} : all_machines(search_width_);
   // Another may have answered first, but only this one takes machines in.
-  if (own_.waits_outside && led_by) {
-    if (const Machine first = states_.at(*led_by).history.latest().machines.front();
-        first != *led_by && first != self_)
-      call(first);
+  if (own_.waits_outside && led_by != self_)
+    wanted = united(wanted, {states_.at(led_by).history.latest().machines.front()});
+  make_calls(without(wanted, {self_}));
+}
+
+void Agreement::make_calls(const MachineSet& wanted) {
+  for (const Machine machine : calls_.choose(wanted, scheduler_.now())) call(machine);
+  // A start calls many of which it needs only the first to answer.
+  const auto has_link = [&](Machine machine) { return !has_ranks() || transport_.has_link(machine); };
+  for (const Machine machine : calls_.abandon(has_ranks() ? ticks_to_hang_up : ticks_present, has_link)) {
+    transport_.hang_up(machine);
+    untold_.erase(machine);
   }
-  const auto follows_or_tests = [&](Machine machine) {
-    return is_active && !searches &&
-           (machine == led_by || contains(states_.at(led_by.value()).to_call, machine));
-  };
-  own_.unanswering = those_of(own_.history.ran.machines, [&](Machine machine) {
-    return silences_[machine].unanswered_calls > ticks_present;
-  });
-  own_.heard = those_of(own_.missing, [&](Machine machine) {
-    return machine != self_ && is_present(machine) && states_.at(machine).phase >= Phase::running;
-  });
-  for (Machine machine = 0; machine < machine_count_; ++machine) {
-    Silence& silence = silences_[machine];
-    if (machine != self_ && (machine < search_width_ || follows_or_tests(machine))) {
-      if (machine == led_by || silence.since_call > 1) call(machine);
-      count_up(silence.unanswered_calls);
-    } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
-      transport_.hang_up(machine);
-      untold_.erase(machine);
-    }
+  for (Silence& silence : silences_) {
     count_up(silence.since_message);
-    count_up(silence.since_call);
     count_up(silence.since_reading);
   }
 }
 
 // Widening the search for a lower machine step by step keeps a thousand members from all calling each other.
 Machine Agreement::next_search_width() const {
-  if (own_.terms && search_width_ >= self_) return machine_count_;
   // A member that hears nobody may be on a network that is slow to connect, which more calls make slower.
   const auto is_recent = [](const Silence& silence) { return silence.since_message <= ticks_present; };
   const bool holds_back = search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_recent);
@@ -463,8 +367,11 @@ Machine Agreement::next_search_width() const {
 }
 
 void Agreement::enter(const History& history) {
-  if (history != own_.history && callbacks_.on_entering) callbacks_.on_entering(history);
+  if (history == own_.history) return;
+  if (callbacks_.on_entering) callbacks_.on_entering(history);
+  const bool has_moved = history.latest() != own_.history.latest();
   own_.history = history;
+  if (has_moved && has_ranks()) tell_all_present();
 }
 
 void Agreement::tell(Machine machine, bool wants_answer) {
@@ -478,10 +385,14 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   const auto known = states_.find(machine);
   const bool is_known = known != states_.end();
   if (is_known) known->second.wants_answer = false;
+  if (wants_answer) calls_.on_sent(machine, scheduler_.now());
   own_.wants_answer = wants_answer;
+  const bool needs_hearsay = has_ranks() && (!is_known || known->second.phase >= Phase::ready);
+  own_.hearsay = needs_hearsay ? hearsay_.encode(scheduler_.now()) : Bytes();
   const Bytes message = own_.encode(scheduler_.now(), is_known && !known->second.terms,
                                     is_known && known->second.phase == Phase::preparing);
   const ByteView part = message;
+  own_.hearsay = {};
   transport_.send(machine, {&part, 1});
 }
 
@@ -491,18 +402,15 @@ void Agreement::tell_all_present() {
   }
 }
 
-/// A call from a higher machine makes a member lead or look further down, so calls cannot keep each other
-/// going. One whose ranks hang cannot lead, and calls of its own accord.
+bool Agreement::has_fellow_started() const {
+  return std::ranges::any_of(states_, [&](const auto& entry) {
+    return entry.second.phase >= Phase::running && is_fellow(entry.second);
+  });
+}
+
+/// Whether it calls others of its own accord.
 bool Agreement::is_active() const {
-  if (dismissal_ != Dismissal::none || !own_.objection.empty()) return false;
-  if (!own_.terms) return true;
-  if (ranks_.are_stuck() && own_.stop != Stop::none) return true;
-  const auto wakes = [&](const auto& entry) {
-    const auto& [machine, state] = entry;
-    return silences_[machine].since_call <= ticks_present && !state.waits_outside &&
-           (machine > self_ || !state.has_working_ranks);
-  };
-  return limits_.evict_after && (ranks_.are_stuck() || std::ranges::any_of(states_, wakes));
+  return dismissal_ == Dismissal::none && own_.objection.empty() && (!own_.terms || ticks_held_up_ > 0);
 }
 
 bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }
@@ -512,9 +420,12 @@ bool Agreement::is_reading(Machine machine) const {
 }
 
 bool Agreement::is_present(Machine machine) const {
+  return machine == self_ ? takes_part(self_, own_)
+                          : is_heard(machine) && takes_part(machine, states_.at(machine));
+}
+
+bool Agreement::takes_part(Machine machine, const MemberState& state) const {
   if (machine == self_) return own_.has_working_ranks && !own_.waits_outside;
-  if (!is_heard(machine)) return false;
-  const MemberState& state = states_.at(machine);
   if (own_.terms && state.terms && !own_.has_command_of(state)) return false;
   if (!own_.terms && state.waits_outside) return false;
   return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state) &&
@@ -533,12 +444,7 @@ bool Agreement::is_ready(Machine machine) const {
 
 std::optional<Machine> Agreement::leader() const {
   for (Machine machine = 0; machine < machine_count_; ++machine) {
-    // One that rejoins may never get its ranks started, and then another must have been counting.
-    const auto is_behind = [&] {
-      return machine != self_ && own_.phase >= Phase::running && states_.at(machine).phase < Phase::running;
-    };
-    const auto stands_aside = [&] { return (machine == self_ ? own_ : states_.at(machine)).stands_aside; };
-    if (is_present(machine) && !is_behind() && !stands_aside()) return machine;
+    if (is_present(machine)) return machine;
   }
   return {};
 }

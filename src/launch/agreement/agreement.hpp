@@ -1,14 +1,17 @@
 // How the members of a command (its launchers, or its ranks under mpirun) agree on terms and a generation: at
 // the start, when one comes back, and when one is lost. It touches no disk.
 //
-// A member is *settled* once it has the terms. One that is not, or whose ranks are held up, calls the
-// machines from the first on until one answers. The lowest that is present leads, and calls all. It drafts
-// the terms once all machines of the list are there and none has any. Later it may propose a generation; see
-// eviction.hpp. Every message shows its sender's generation, and a receiver that may enter it does. Two
-// leaders do no harm; see generation.hpp.
+// A member is *settled* once it has the terms. One that is not calls the machines from the first on until one
+// answers. The lowest that is present leads, and calls all. It drafts the terms once all machines of the list
+// are there and none has any.
+//
+// Members that have started their ranks need no leader. While any machine's ranks are held up, each calls a
+// few others (rings.hpp), and passes on what it has heard (hearsay.hpp). Any may then propose a generation
+// (eviction.hpp). Every message shows its sender's generation, and a receiver that may enter it does, and
+// tells the others that it talks to. Two proposals do no harm; see generation.hpp.
 //
 // With --evict-after, the ranks never give up by themselves. The member does, by a clock that stands still
-// while its leader expects an eviction.
+// while it expects an eviction.
 //
 // A machine that the generation lacks may wait outside, without terms. It takes a lost one's place in the
 // eviction, or a free place right after a save, when a new generation costs no step.
@@ -20,7 +23,10 @@
 #include <functional>
 #include <map>
 
+#include "launch/agreement/calls.hpp"
 #include "launch/agreement/eviction.hpp"
+#include "launch/agreement/hearsay.hpp"
+#include "launch/agreement/rings.hpp"
 #include "spikemux/scheduler.hpp"
 #include "spikemux/transport.hpp"
 
@@ -75,7 +81,7 @@ class Agreement final : private Receiver {
 
   void set_folder_state(Bytes folder_state);
   void set_phase(Phase phase);
-  /// Reaches the members that are starting, and those whose ranks are held up and so cannot pass it on.
+  /// Reaches the members that are starting, and those whose ranks are held up or build.
   void request_stop(Stop stop);
   void object(std::string reason);
   /// Asks `machine` for its state.
@@ -84,6 +90,8 @@ class Agreement final : private Receiver {
   const MemberState& own() const { return own_; }
   /// The last state of each machine that has sent one.
   const std::map<Machine, MemberState>& states() const { return states_; }
+  /// The machines that are known to have a rank that waits for a core.
+  const MachineSet& starved() const { return starved_; }
   Dismissal dismissal() const { return dismissal_; }
   /// By its ranks, while no eviction was expected.
   Duration waited() const { return waited_for_silent_ + waited_for_slow_; }
@@ -94,47 +102,56 @@ class Agreement final : private Receiver {
   bool may_start() const;
 
  private:
-  /// In ticks.
+  /// In ticks, and of the machine's own messages.
   struct Silence {
     std::uint32_t since_message = ~0U;
-    std::uint32_t since_call = ~0U;     ///< The machine's last call to this member.
     std::uint32_t since_reading = ~0U;  ///< Its last message in that phase, which counts as no other.
-    std::uint32_t unanswered_calls = 0;
   };
 
+  // agreement.cpp
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override;
   void look_at_ranks();
   void find_disk_mates();
   void wait_outside(const MemberState& state);
-  void take_machines_in();
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
-  void lead_or_follow(bool is_tick);
-  Eviction::Roll call_roll();
+  void lead_or_follow();
+  void note_missing(const MachineSet& absent, const MachineSet& reading);
   void draft_terms(const States& present);
-  void evict(const Eviction::Roll& roll);
-  bool waits_in_vain() const;
-  void give_up_in_time();
-  void give_up();
   void keep_start_together();
-  void make_calls();
+  void call_at_start();
   Machine next_search_width() const;
+  void make_calls(const MachineSet& wanted);
   void enter(const History& history);
   void tell(Machine machine, bool wants_answer = false);
   void tell_all_present();
 
-  MachineSet starved() const;
-  MachineSet outside() const;
+  bool has_ranks() const { return own_.phase >= Phase::running && callbacks_.look_at_ranks; }
+  bool has_fellow_started() const;
   bool is_active() const;
   bool is_heard(Machine machine) const;
   bool is_reading(Machine machine) const;
   bool is_present(Machine machine) const;
+  bool takes_part(Machine machine, const MemberState& state) const;
   bool is_fellow(const MemberState& state) const;
   bool is_ready(Machine machine) const;
   std::optional<Machine> leader() const;
+
+  // agreement_in_run.cpp
+  void note_for_others(Machine from, MemberState state);
+  void tick_in_run();
+  void call_in_run();
+  Roll call_roll();
+  void evict();
+  MachineSet outside() const;
+  void take_machines_in();
+  bool waits_for_silent() const { return ranks_.miss_others || !ranks_.are_working; }
+  bool waits_in_vain() const;
+  void give_up_in_time();
+  void give_up();
 
   Transport& transport_;
   Scheduler& scheduler_;
@@ -145,16 +162,24 @@ class Agreement final : private Receiver {
   Limits limits_;
   RankHealth ranks_;
   std::map<Machine, MemberState> states_;
-  std::optional<Eviction> eviction_;  // while this member leads, and calls all
   std::vector<Silence> silences_;
+  Calls calls_;
   MachineSet unread_;               // the machines whose last message is yet to be considered, in any order
   std::map<Machine, bool> untold_;  // those to tell once a link is up, and whether to want an answer
   TimePoint next_tick_;
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
-  Duration waited_for_silent_{};
-  Duration waited_for_slow_{};
   bool has_waited_outside_ = false;
   Dismissal dismissal_ = Dismissal::none;
+
+  // With ranks.
+  Hearsay hearsay_;
+  Rings rings_;
+  MachineSet starved_;
+  std::uint32_t ticks_held_up_ = 0;   // for which any machine has been in trouble
+  std::optional<Eviction> eviction_;  // meanwhile
+  Duration expected_for_{};           // an eviction, in this wait
+  Duration waited_for_silent_{};
+  Duration waited_for_slow_{};
 };
 
 /// Tells the machines that may wait outside that the run has ended. It takes a few ticks at most.

@@ -7,52 +7,51 @@
 namespace spikemux::launch {
 namespace {
 
-/// Keeps a thousand machines from all calling each other.
-constexpr std::size_t most_called = 8;
+/// A full link loses packets, after which one of its connections can stand for seconds while others work. So
+/// a cut at such a machine must last so many times as long.
+constexpr int patience_with_full_links = 4;
 
 }  // namespace
 
-void CutLinks::on_tick(const States& running, const MachineSet& silent, const MachineSet& spare) {
-  std::set<Machine> living;
-  for (const auto& [machine, state] : running) {
-    living.insert(machine);
-    std::ranges::set_intersection(state->heard, silent, std::inserter(living, living.end()));
-  }
+void CutLinks::on_tick(const Roll& roll, const MachineSet& working, const MachineSet& left_out) {
   std::map<Link, Duration> before = std::exchange(cut_for_, {});
-  counts_.clear();
-  cut_from_spare_.clear();
+  cut_from_left_out_.clear();
+  holds_ranks_up_ = false;
   const auto note_cut = [&](Machine from, Machine to) {
-    if (contains(spare, to)) cut_from_spare_[to].push_back(from);
+    if (contains(left_out, to)) cut_from_left_out_[to] = united(cut_from(to), {from});
+    if (!contains(working, to)) return false;
     const Link link = std::minmax(from, to);
-    if (!living.contains(to) || !cut_for_.emplace(link, before[link] + tick).second) return;
-    ++counts_[from];
-    ++counts_[to];
+    const bool may_be_full = roll.present[from]->has_slow_answers || roll.present[to]->has_slow_answers;
+    cut_for_.emplace(link, before[link] + (may_be_full ? tick / patience_with_full_links : tick));
+    return true;
   };
-  for (const auto& [machine, state] : running) {
-    if (state->unreachable) note_cut(machine, *state->unreachable);
-    for (const Machine other : state->unanswering) note_cut(machine, other);
+  for (const Machine machine : working) {
+    const MemberState& state = *roll.present[machine];
+    if (state.unreachable) holds_ranks_up_ |= note_cut(machine, *state.unreachable);
+    for (const Machine other : state.unanswering) note_cut(machine, other);
   }
-
-  // The silent are called too: one that follows another leader may be heard by nobody here.
-  to_call_.clear();
-  if (empty()) return;
-  for (const auto& [machine, count] : counts_) to_call_.push_back(machine);
-  std::ranges::copy(without(silent, to_call_), std::back_inserter(to_call_));
-  std::ranges::copy(spare, std::back_inserter(to_call_));
-  std::ranges::stable_sort(to_call_, std::greater(), std::bind_front(&CutLinks::count_at, this));
-  to_call_.resize(std::min(to_call_.size(), most_called));
-  std::ranges::sort(to_call_);
+  for (const Machine machine : left_out) {
+    if (roll.present[machine] == nullptr) continue;
+    const auto works = [&](Machine other) { return contains(working, other); };
+    cut_from_left_out_[machine] =
+        united(cut_from(machine), those_of(roll.present[machine]->unanswering, works));
+  }
 }
 
-MachineSet CutLinks::cut_from(Machine spare) const {
-  return cut_from_spare_.contains(spare) ? cut_from_spare_.at(spare) : MachineSet();
+MachineSet CutLinks::cut_from(Machine left_out) const {
+  return cut_from_left_out_.contains(left_out) ? cut_from_left_out_.at(left_out) : MachineSet();
 }
 
-unsigned CutLinks::count_at(Machine machine) const {
-  return counts_.contains(machine) ? counts_.at(machine) : 0;
+MachineSet CutLinks::far_ends_of(Machine machine) const {
+  MachineSet ends;
+  for (const auto& [link, lasted] : cut_for_) {
+    if (link.first == machine || link.second == machine) ends.push_back(link.first + link.second - machine);
+  }
+  return ends;
 }
 
 std::optional<Machine> CutLinks::worst_end(Duration time, const MachineSet& gone) const {
+  if (empty()) return {};
   std::map<Machine, unsigned> counts;
   std::set<Machine, std::greater<>> candidates;
   for (const auto& [link, lasted] : cut_for_) {

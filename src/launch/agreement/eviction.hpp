@@ -1,8 +1,7 @@
-// Whom a leader leaves out, and when. It looks once in each tick at the machines that answer, and counts for
-// how long each has been in the way.
+// Whom the machines leave out, and when. Every member looks once in each tick at what it has heard, and
+// counts for how long each machine has been in the way. So no count is lost with the member that would have
+// acted.
 #pragma once
-
-#include <map>
 
 #include "launch/agreement/cut_links.hpp"
 
@@ -24,37 +23,29 @@ MachineSet filled(MachineSet machines, const MachineSet& outside, Machine places
 
 class Eviction {
  public:
-  /// What the leader has just heard, itself included.
-  struct Roll {
-    States present;
-    MachineSet reading;  ///< They answer, but have only begun to check their command.
-    MachineSet late;     ///< They count as present, but have missed the last calls.
-    States outside;      ///< They wait for a place.
-  };
-
   /// Keeps `own` by reference. `limits` must have an `evict_after`.
-  Eviction(const MemberState& own, const Limits& limits, Machine machine_count);
+  Eviction(Machine self, const MemberState& own, const Limits& limits, Machine machine_count);
 
-  /// Gives a history with the next generation, once the present one is to be given up.
+  /// Gives a history with the next generation, once it is this member's turn to give the present one up.
   std::optional<History> on_tick(const Roll& roll);
   /// Whether the last tick found machines in the way that the others can do without.
-  bool is_expected() const { return !in_the_way_.empty() && obstacle_ == Obstacle::none; }
+  bool is_expected() const { return is_expected_; }
   /// If it found machines in the way that must stay, why they must.
   Obstacle obstacle() const { return obstacle_; }
-  /// Whether the last tick found `machine` in the way, with several cut links.
-  bool blames_cuts_on(Machine machine) const {
-    return contains(in_the_way_, machine) && cut_links_.count_at(machine) > 1;
-  }
-  const MachineSet& to_call() const { return cut_links_.to_call(); }
+  /// If this member is to go for its cut links, a few of their other ends. While it calls those in vain, no
+  /// later generation takes it back.
+  const MachineSet& to_test() const { return to_test_; }
 
  private:
   /// For how long a machine has been so.
   struct Times {
+    Duration unheard{};  ///< Late or silent.
     Duration silent{};
+    Duration missed_by_enough{};  ///< Silent, while this member heard enough others to go on.
     Duration without_ranks{};
   };
 
-  /// The machines that are in the way for the gravest reason, and those of them whose time is up.
+  /// The machines that are in the way for one reason, and those of them whose time is up.
   struct Suspects {
     MachineSet all;
     MachineSet due;
@@ -66,20 +57,27 @@ class Eviction {
     Obstacle obstacle = Obstacle::none;
   };
 
-  Suspects find_suspects(const Roll& roll);
-  Suspects among_silent(MachineSet silent, Duration limit);
-  Proposal propose_without(const MachineSet& left_out, const Roll& roll) const;
+  MachineSet count_times(const Roll& roll);
+  MachineSet for_at_least(Duration Times::*which, Duration time) const;
+  Suspects find_suspects(const Roll& roll, const MachineSet& working) const;
+  void choose_tests(const Roll& roll);
+  std::optional<History> find_next(const MachineSet& due, const Roll& roll);
+  Proposal propose_without(const MachineSet& left_out, const Roll& roll, const MachineSet& uncounted) const;
 
+  Machine self_;
   const MemberState& own_;
   Duration evict_after_;
+  Duration time_to_settle_;
   Duration timeout_;
   bool needs_first_;
   Machine places_;
-  std::map<Machine, Times> times_;
+  std::vector<Times> times_;
   CutLinks cut_links_;
+  MachineSet to_test_;
   Duration divided_for_{};
-  Duration in_quorum_for_{};
-  MachineSet in_the_way_;
+  Duration due_for_{};
+  Duration ready_for_{};  // with a proposal
+  bool is_expected_ = false;
   Obstacle obstacle_ = Obstacle::none;
 };
 

@@ -10,7 +10,7 @@ namespace {
 template <class State, class Visit>
 void for_each_number(State& state, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
-  each(state.run, state.phase, state.stop, state.revision, state.begun, state.attended, state.has_held_up,
+  each(state.run, state.phase, state.stop, state.revision, state.begun, state.attended,
        state.progress_timeout, state.obstacle);
 }
 
@@ -19,7 +19,8 @@ auto flags_of(State& state) {
   return std::array{&state.wants_answer,      &state.begins_run,        &state.missing_are_reading,
                     &state.has_working_ranks, &state.had_other_disks,   &state.gives_up,
                     &state.has_simulated,     &state.takes_machines_in, &state.waits_outside,
-                    &state.stands_aside};
+                    &state.is_in_trouble,     &state.has_starved_ranks, &state.expects_eviction,
+                    &state.has_slow_answers};
 }
 
 }  // namespace
@@ -50,26 +51,33 @@ void MemberState::learn_from(const RankHealth& ranks, const Generation& generati
   tried_in_vain.clear();
 }
 
+// What differs most between machines comes last; see Hearsay::encode().
 Bytes MemberState::encode(TimePoint now, bool with_body, bool receiver_prepares) const {
   Bytes message;
   ByteWriter writer(message);
   writer.varint(0);
   put_history(writer, history);
-  for_each_number(*this, [&](const auto& field) { writer.put(field); });
-  for (const bool* flag : flags_of(*this)) writer.varint(*flag ? 1 : 0);
-  for (const MachineSet* machines :
-       {&missing, &unready, &starved, &to_call, &unanswering, &heard, &tried_in_vain, &disk_mates})
-    put_machines(writer, *machines);
+  writer.varint(terms ? 1 : 0);
+  if (terms) {
+    writer.put(terms->run);
+    writer.put(terms->digest);
+    writer.array(with_body ? ByteView(terms->body) : ByteView());
+    writer.put(Duration(now - terms->drafted));
+    writer.varint(terms->revision);
+    writer.put(terms->command);
+  }
   writer.array(!terms || receiver_prepares ? ByteView(folder_state) : ByteView());
   writer.array(objection);
-  for (const auto& machine : {unreachable, evicting_leader}) writer.varint(machine ? *machine + 1 : 0);
-  if (!terms) return message;
-  writer.put(terms->run);
-  writer.put(terms->digest);
-  writer.array(with_body ? ByteView(terms->body) : ByteView());
-  writer.put(Duration(now - terms->drafted));
-  writer.varint(terms->revision);
-  writer.put(terms->command);
+  writer.array(hearsay);
+  for_each_number(*this, [&](const auto& field) { writer.put(field); });
+  std::uint64_t flags = 0;
+  for (const bool* flag : flags_of(*this)) flags = flags << 1 | (*flag ? 1 : 0);
+  for (const MachineSet* machines : {&missing, &unready, &tried_in_vain, &disk_mates})
+    put_machines(writer, *machines);
+  writer.varint(flags);
+  writer.varint(std::chrono::ceil<std::chrono::milliseconds>(has_held_up).count());
+  writer.varint(unreachable ? *unreachable + 1 : 0);
+  put_machines(writer, unanswering);
   return message;
 }
 
@@ -77,19 +85,22 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   ByteReader reader(message);
   if (reader.get<std::uint8_t>() != 0) return {};
   MemberState state{get_history(reader, machine_count)};
-  for_each_number(state, [&]<class Field>(Field& field) { field = reader.get<Field>(); });
-  for (bool* flag : flags_of(state)) *flag = reader.varint() != 0;
-  for (MachineSet* machines : {&state.missing, &state.unready, &state.starved, &state.to_call,
-                               &state.unanswering, &state.heard, &state.tried_in_vain, &state.disk_mates})
-    *machines = get_machines(reader, machine_count);
+  if (reader.varint() != 0) {
+    state.terms = Terms{reader.get<std::uint64_t>(),  reader.get<Digest>(), reader.array<std::byte>(),
+                        now - reader.get<Duration>(), reader.varint(),      reader.get<std::uint64_t>()};
+  }
   state.folder_state = reader.array<std::byte>();
   state.objection = reader.text();
-  for (std::optional<Machine>* machine : {&state.unreachable, &state.evicting_leader}) {
-    if (const std::uint64_t number = reader.varint() - 1; number < machine_count) *machine = number;
-  }
-  if (reader.rest().empty()) return state;
-  state.terms = Terms{reader.get<std::uint64_t>(),  reader.get<Digest>(), reader.array<std::byte>(),
-                      now - reader.get<Duration>(), reader.varint(),      reader.get<std::uint64_t>()};
+  state.hearsay = reader.array<std::byte>();
+  for_each_number(state, [&]<class Field>(Field& field) { field = reader.get<Field>(); });
+  for (MachineSet* machines : {&state.missing, &state.unready, &state.tried_in_vain, &state.disk_mates})
+    *machines = get_machines(reader, machine_count);
+  const auto flags = flags_of(state);
+  const std::uint64_t bits = reader.varint();
+  for (std::size_t i = 0; i < flags.size(); ++i) *flags[i] = (bits >> (flags.size() - 1 - i) & 1) != 0;
+  state.has_held_up = std::chrono::milliseconds(reader.varint());
+  if (const std::uint64_t number = reader.varint() - 1; number < machine_count) state.unreachable = number;
+  state.unanswering = get_machines(reader, machine_count);
   return state;
 } catch (const FormatError&) {
   return {};

@@ -12,6 +12,12 @@ namespace spikemux::launch {
 
 /// Members call each other so often. They count waits in ticks, so that their own pauses do not count.
 inline constexpr Duration tick = std::chrono::milliseconds(250);
+/// For so many ticks after the last news of it, a machine counts as present.
+inline constexpr std::uint32_t ticks_present = 4;
+/// Of a machine that answers every call, there is news within so many ticks.
+inline constexpr std::uint32_t ticks_answering = 2;
+
+inline void count_up(std::uint32_t& ticks) { ticks += ticks < ~0U ? 1 : 0; }
 
 /// What the members of a command agree on beside the generation. Settled terms never change.
 struct Terms {
@@ -55,6 +61,9 @@ struct RankHealth {
   std::optional<Machine> unreachable = {};  ///< Likewise.
 
   bool are_stuck() const { return are_held_up || !are_working || are_starved; }
+  /// Ranks tell each other of a stop only when they simulate. Until then, their last word may not get
+  /// through.
+  bool need_help_to_stop() const { return are_stuck() || started == 0 || started != joined; }
 };
 
 struct MemberState {
@@ -74,32 +83,29 @@ struct MemberState {
   Epoch attended = 0;          ///< The newest that its ranks have joined, or that came before its terms.
 
   // Whom it waits for.
-  MachineSet missing = {};           ///< The machines that the leader misses.
+  MachineSet missing = {};           ///< The machines that it misses, or at a start its leader.
   bool missing_are_reading = false;  ///< They all answer, in that phase.
   MachineSet unready = {};           ///< The silent ones that the generation's first awaits at the start.
-  MachineSet starved = {};           ///< Those that it knows to have a rank that waits for a core.
+  bool is_in_trouble = false;        ///< Its ranks are held up, and the launchers must see to that.
+  bool has_starved_ranks = false;    ///< See RankHealth.
+  Bytes hearsay = {};                ///< See Hearsay.
 
   // For evictions.
   bool has_working_ranks = true;
   bool has_simulated = false;               ///< So its ranks know the witness, and the run's claim there.
   Duration has_held_up = {};                ///< See RankHealth.
-  std::optional<Machine> unreachable = {};  ///< Likewise.
-  bool had_other_disks = false;             ///< Likewise.
+  std::optional<Machine> unreachable = {};  ///< Likewise, if others hear that machine.
+  MachineSet unanswering = {};              ///< Those that others hear, and that it calls in vain.
+  bool has_slow_answers = false;            ///< So its link is full, or it is overloaded.
+  bool had_other_disks = false;             ///< See RankHealth.
   MachineSet disk_mates = {};               ///< If so, those that share its folder, itself included.
   Duration progress_timeout = Duration::max();
-  /// Its leader, if a majority can do without the machines that this one waits for.
-  std::optional<Machine> evicting_leader = {};
-  Obstacle obstacle = Obstacle::none;  ///< The last that its leader has met.
+  bool expects_eviction = false;       ///< Enough machines can do without those that are in the way.
+  Obstacle obstacle = Obstacle::none;  ///< The last that it has met.
   bool gives_up = false;
   bool takes_machines_in = false;  ///< Those that its generation lacks may wait for a place.
   bool waits_outside = false;      ///< It has no terms, and hears of such a generation.
   MachineSet tried_in_vain = {};   ///< A half that could not go on, until the run has simulated again.
-
-  // For CutLinks.
-  MachineSet to_call = {};      ///< A leader's followers call these too, which may be ends of cut links.
-  MachineSet unanswering = {};  ///< Those that the member calls in vain.
-  MachineSet heard = {};        ///< Those of `missing` that it hears at work.
-  bool stands_aside = false;  ///< It has found the most cut links at itself, and leads no more in this wait.
 
   bool has_command_of(const MemberState& other) const {
     return terms && other.terms && terms->command == other.terms->command;

@@ -24,6 +24,20 @@ def test_a_machine_whose_disk_stalls_during_an_eviction_stays(lab, monkeypatch):
     assert first.when_saved_again()["evicted"] == [1]
 
 
+@needs_gates
+def test_a_stop_while_half_of_the_machines_rebuild_stops_them_all(lab, monkeypatch):
+    gates, cluster = Gates(lab, monkeypatch), Cluster(lab, 4)
+    *dead, other, asked = cluster.start_endless(4, "--evict-after", 2)
+    with gates.closed("pread", "disk3/checkpoints/") as reached:
+        kill_all(dead)
+        asked.when_logged("trying to go on")
+        reached()
+        asked.stop()
+        assert asked.end() == 3 and "while building" in asked.log
+    until(lambda: other.process.poll() or "waiting for the other machines again" in other.log, "an outcome")
+    assert other.process.poll() == 3
+
+
 # A traced process cannot be collected until its tracer has looked, like one that the kernel holds in a sync.
 HOLD = """import ctypes, sys
 print(ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), None, None), flush=True)  # PTRACE_SEIZE

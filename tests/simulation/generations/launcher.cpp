@@ -55,17 +55,23 @@ class Fleet::Launcher final : Receiver {
             .begun = folder.epoch};
   }
 
+  /// Those whose folders are furthest behind, but never the first.
+  MachineSet spares() const {
+    MachineSet machines = without(all_machines(fleet_.machines_.count()), {0});
+    std::ranges::sort(machines, {},
+                      [&](Machine each) { return std::pair(fleet_[each].folder.saved_step, ~each); });
+    machines.resize(node_.limits.spares);
+    std::ranges::sort(machines);
+    return machines;
+  }
+
   std::optional<MemberState> start() {
     connect();
     Agreement agreement(*transport_, *process_.scheduler, first_state(),
                         {.draft =
-                             [this](const States& states) {
+                             [this](const States& /*states*/) {
                                fleet_.begin_command();
-                               const MachineSet working = all_machines(states.size() - node_.limits.spares);
-                               return Terms{.run = run_id,
-                                            .digest = 1,
-                                            .body = Bytes(1),
-                                            .spares = without(all_machines(states.size()), working)};
+                               return Terms{.run = run_id, .digest = 1, .body = Bytes(1), .spares = spares()};
                              },
                          .shares_disk = std::bind_front(&Fleet::shares_disk, &fleet_, machine_)});
     const MemberState& own = agreement.own();

@@ -40,7 +40,7 @@ class Unrest : public Story {
 
 class RandomFaults final : public Unrest {
  public:
-  explicit RandomFaults(Timeline& timeline) : Unrest(timeline, timeline.chance().between(3, 7)) {}
+  RandomFaults(Timeline& timeline, Machine more) : Unrest(timeline, more + timeline.chance().between(3, 7)) {}
 
  private:
   void plot() override {
@@ -109,7 +109,7 @@ class RandomFaults final : public Unrest {
 
 class Replacement final : public Unrest {
  public:
-  explicit Replacement(Timeline& timeline) : Unrest(timeline, timeline.chance().between(2, 7)) {}
+  Replacement(Timeline& timeline, Machine more) : Unrest(timeline, more + timeline.chance().between(2, 7)) {}
 
  private:
   void plot() override {
@@ -178,12 +178,12 @@ class Replacement final : public Unrest {
 
 }  // namespace
 
-std::unique_ptr<Story> story_of_faults(Timeline& timeline) {
-  return std::make_unique<RandomFaults>(timeline);
+std::unique_ptr<Story> story_of_faults(Timeline& timeline, Machine more) {
+  return std::make_unique<RandomFaults>(timeline, more);
 }
 
-std::unique_ptr<Story> story_of_replacement(Timeline& timeline) {
-  return std::make_unique<Replacement>(timeline);
+std::unique_ptr<Story> story_of_replacement(Timeline& timeline, Machine more) {
+  return std::make_unique<Replacement>(timeline, more);
 }
 
 }  // namespace spikemux::simulation

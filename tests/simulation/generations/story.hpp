@@ -49,7 +49,8 @@ class Story {
   Actor teller_;
 };
 
-using MakeStory = std::unique_ptr<Story>(Timeline& timeline);
+/// A story has up to nine machines, which all call each other, and so many `more`, an even number.
+using MakeStory = std::unique_ptr<Story>(Timeline& timeline, Machine more);
 
 /// Random faults on a few machines, which may stop the run but must neither split it nor take steps back.
 MakeStory story_of_faults;
@@ -70,5 +71,7 @@ MakeStory story_of_a_silent_witness;
 
 /// Loses the last machine and then the first, and prints what that costs.
 std::unique_ptr<Story> large_story(Timeline& timeline, Machine count);
+/// Loses up to 16 machines at once, on narrow links that lose packets, while others flap.
+std::unique_ptr<Story> wide_story(Timeline& timeline, Machine count);
 
 }  // namespace spikemux::simulation

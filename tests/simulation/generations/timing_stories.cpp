@@ -14,8 +14,8 @@ constexpr Duration time_to_see_a_hang = 2s;
 
 class Evictions final : public Story {
  public:
-  explicit Evictions(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(timeline.chance().between(3, 7)),
+  Evictions(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + timeline.chance().between(3, 7)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -140,8 +140,8 @@ class Evictions final : public Story {
 
 class SilentWitness final : public Story {
  public:
-  explicit SilentWitness(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(timeline.chance().between(3, 7)),
+  SilentWitness(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + timeline.chance().between(3, 7)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -160,8 +160,8 @@ class SilentWitness final : public Story {
 
 class TwoCuts final : public Story {
  public:
-  explicit TwoCuts(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(timeline.chance().between(4, 9)),
+  TwoCuts(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + timeline.chance().between(4, 9)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -187,7 +187,9 @@ class TwoCuts final : public Story {
   void cut_at_one_machine() {
     const Machine bad = chance_.one_in(2) ? all_.front() : chance_.pick(all_);
     MachineSet reached = without(all_, {bad});
-    for (const auto cut : {&Fleet::cut, chance_.pick({&Fleet::cut, &Fleet::cut_unused})}) {
+    // Among more machines, nobody tries most of the links that the ranks do not use.
+    const auto unused = all_.size() <= Rings::most_that_all_call ? &Fleet::cut_unused : &Fleet::cut;
+    for (const auto cut : {&Fleet::cut, chance_.pick({&Fleet::cut, unused})}) {
       const Machine far = chance_.pick(reached);
       reached = without(reached, {far});
       (fleet_.*cut)({{bad, far}, {far, bad}});
@@ -201,8 +203,8 @@ class TwoCuts final : public Story {
 
 class GivingUp final : public Story {
  public:
-  explicit GivingUp(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(timeline.chance().between(2, 7)),
+  GivingUp(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + timeline.chance().between(2, 7)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -282,8 +284,8 @@ class Large final : public Story {
 
 class Halves final : public Story {
  public:
-  explicit Halves(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(2 * timeline.chance().between(2, 4)),
+  Halves(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + 2 * timeline.chance().between(2, 4)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -329,8 +331,8 @@ class Halves final : public Story {
 
 class Spares final : public Story {
  public:
-  explicit Spares(Timeline& timeline)
-      : Story{timeline, static_cast<Machine>(timeline.chance().between(5, 9)),
+  Spares(Timeline& timeline, Machine more)
+      : Story{timeline, static_cast<Machine>(more + timeline.chance().between(5, 9)),
               timeline.chance().spread(2s, 15s)} {}
 
  private:
@@ -364,21 +366,29 @@ class Spares final : public Story {
 
 }  // namespace
 
-std::unique_ptr<Story> story_of_spares(Timeline& timeline) { return std::make_unique<Spares>(timeline); }
-
-std::unique_ptr<Story> story_of_halves(Timeline& timeline) { return std::make_unique<Halves>(timeline); }
-
-std::unique_ptr<Story> story_of_evictions(Timeline& timeline) {
-  return std::make_unique<Evictions>(timeline);
+std::unique_ptr<Story> story_of_spares(Timeline& timeline, Machine more) {
+  return std::make_unique<Spares>(timeline, more);
 }
 
-std::unique_ptr<Story> story_of_a_silent_witness(Timeline& timeline) {
-  return std::make_unique<SilentWitness>(timeline);
+std::unique_ptr<Story> story_of_halves(Timeline& timeline, Machine more) {
+  return std::make_unique<Halves>(timeline, more);
 }
 
-std::unique_ptr<Story> story_of_two_cuts(Timeline& timeline) { return std::make_unique<TwoCuts>(timeline); }
+std::unique_ptr<Story> story_of_evictions(Timeline& timeline, Machine more) {
+  return std::make_unique<Evictions>(timeline, more);
+}
 
-std::unique_ptr<Story> story_of_giving_up(Timeline& timeline) { return std::make_unique<GivingUp>(timeline); }
+std::unique_ptr<Story> story_of_a_silent_witness(Timeline& timeline, Machine more) {
+  return std::make_unique<SilentWitness>(timeline, more);
+}
+
+std::unique_ptr<Story> story_of_two_cuts(Timeline& timeline, Machine more) {
+  return std::make_unique<TwoCuts>(timeline, more);
+}
+
+std::unique_ptr<Story> story_of_giving_up(Timeline& timeline, Machine more) {
+  return std::make_unique<GivingUp>(timeline, more);
+}
 
 std::unique_ptr<Story> large_story(Timeline& timeline, Machine count) {
   return std::make_unique<Large>(timeline, count);

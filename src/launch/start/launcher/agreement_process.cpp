@@ -52,7 +52,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
     agreement.wait();
     const RankHealth ranks = look(rank_watch);
     if (highest_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
-    if (ranks.are_stuck()) agreement.request_stop(highest_in(notes, &RankNotes::stop));
+    if (ranks.need_help_to_stop()) agreement.request_stop(highest_in(notes, &RankNotes::stop));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
     const bool is_leaving = own.phase == Phase::ending && !ranks.are_stuck();
     if (!is_leaving) agreement.turn();
@@ -60,7 +60,7 @@ std::optional<Outcome> AgreementProcess::serve(Transport& transport) const {
       return Outcome{exit_evicted, State::failed, {}};
     if (agreement.dismissal() != Dismissal::none)
       return outcome_of(Fault(explain(agreement, transport.machines())));
-    pass_on(own);
+    pass_on(agreement);
     const bool is_overdue = agreement.waited() > job.settings.evict_after.value_or(Duration::max());
     const Obstacle obstacle = is_overdue && !own.missing.empty() ? own.obstacle : Obstacle::none;
     if (obstacle != std::exchange(told, obstacle) && obstacle != Obstacle::none) {
@@ -97,9 +97,10 @@ RankHealth AgreementProcess::look(RankWatch& watch) const {
 }
 
 /// To the ranks.
-void AgreementProcess::pass_on(const MemberState& own) const {
+void AgreementProcess::pass_on(const Agreement& agreement) const {
+  const MemberState& own = agreement.own();
   for (std::size_t position = 0; position < starved_machines.size(); ++position)
-    starved_machines[position] = contains(own.starved, state.history.latest().machines[position]);
+    starved_machines[position] = contains(agreement.starved(), state.history.latest().machines[position]);
   if (own.stop <= highest_in(notes, &RankNotes::stop)) return;
   notes.front().ask_to_stop(own.stop);
   kill(launcher_pid, own.stop == Stop::urgent ? SIGTERM : SIGUSR1);

@@ -31,7 +31,7 @@ struct AgreementProcess {
  private:
   RankWatch watch_ranks() const;
   RankHealth look(RankWatch& watch) const;
-  void pass_on(const MemberState& own) const;
+  void pass_on(const Agreement& agreement) const;
   std::string explain(const Agreement& agreement, const Machines& machines) const;
 };
 

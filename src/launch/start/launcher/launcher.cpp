@@ -269,8 +269,10 @@ class Launcher {
     if (highest_in(starter.notes(), &RankNotes::started) != 0) session_.note_recovery();
     stop_ = highest_in(starter.notes(), &RankNotes::stop);
     state = agreement_process.present_state();
-    if (outcome && outcome->is_of_ranks && outcome->exit_status == exit_resumable && stop_ == Stop::none &&
-        state.wait_for_other_half(generation))
+    // A stop that was asked of another machine may show only in how that one has ended the ranks.
+    const bool has_failed = outcome && outcome->is_of_ranks && outcome->exit_status == exit_resumable &&
+                            outcome->state != State::stopped && stop_ == Stop::none;
+    if (has_failed && state.wait_for_other_half(generation))
       mention(std::exchange(outcome, {})->message + "; waiting for the other machines again");
     evicted() = without(all_machines(list_.count()), state.history.latest().machines);
     return outcome;
