@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <random>
-#include <ranges>
 #include <set>
 
 #include "launch/agreement/agreement.hpp"
@@ -135,7 +134,9 @@ TEST(Agreement, NoMachineGetsMoreMessagesAmongMoreMachines) {
     members.run_for(3s);
     members.messages_to.clear();
     members.run_for(4s);
-    return std::ranges::max(members.messages_to | std::views::values) / 4;
+    unsigned most = 0;
+    for (const auto& [machine, messages] : members.messages_to) most = std::max(most, messages);
+    return most / 4;
   };
   for (const Machine count : {16, 128}) EXPECT_LE(most_in_a_second(count), 40) << count;
 }
