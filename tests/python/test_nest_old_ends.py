@@ -1,5 +1,6 @@
 """A disk that has missed a script's later job still has the end that this job took back."""
 
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import pytest
 import spikemux
 from live_scripts import assert_equals_reference
 from machine_trials import SAVING, resume
+from script_commands import run_text
 from script_machines import EVICTING, KILLED, NETWORK, SERVED, Machines, alone
 from spikemux.program import call
 
@@ -56,6 +58,18 @@ def test_resume_goes_on_with_it(old, tmp_path):
     assert_equals_reference(machines.folders[0] / "kept/run-1", "--duration", "150")
 
 
+@pytest.mark.parametrize("old", [0, 2])
+def test_gather_takes_it(old, tmp_path):
+    with Machines(tmp_path, FIRST, 3, *KEPT) as machines:
+        miss_the_second_job(machines, old)
+    first, *others = (own / "kept/run-1" for own in machines.folders)
+    call("gather", first, *reversed(others))
+    last = run_text(THIRD, "--threads", "1", "--out", "kept", folder=machines.folders[0])
+    assert (last.returncode, last.stdout) == alone(THIRD, tmp_path)
+    assert json.loads((first / "report.json").read_text())["first_step"] > 1000
+    assert_equals_reference(first)
+
+
 def test_a_branch_begins_with_it_at_the_step_that_the_refusal_names(tmp_path):
     def branch(index, out):
         own = machines.folders[index]
@@ -94,4 +108,6 @@ def test_the_end_of_a_script_that_went_another_way_is_still_refused(tmp_path):
         assert machines.ends()[0][0] == 2 and "gone on in two ways" in machines.errors(0)
         ends = resume(machines, [0, 1, 2], 150)
         assert all(each.returncode != 0 and "gone on in two ways" in each.stderr for each in ends), ends
+        with pytest.raises(spikemux.InputError, match="gone on in two ways"):
+            call("gather", folders[0] / "run-1", folders[2] / "run-1")
         assert len(logs) == 3 and all(log.read_bytes() == before for log, before in logs.items())

@@ -15,6 +15,7 @@ from later_jobs import (
     undisturbed,
 )
 from script_machines import SERVED, Machines
+from spikemux.program import call
 
 OFTEN = ("--checkpoint-every", "20")
 
@@ -82,3 +83,11 @@ def test_another_machine_makes_up_for_the_first_disk(harm, good, tmp_path):
         assert machines.ends() == [(0, good[0]), SERVED, SERVED]
     assert_equal_runs(kept, good[1])
     assert first_step(kept / "run-2") >= 1400
+
+
+def test_gather_takes_them_in(good, tmp_path):
+    with faults({"0 3": "sys.exit()"}), Machines(tmp_path, SWEEP, 3, "--out", "kept", *OFTEN) as machines:
+        machines.ends()
+    runs = [own / "kept/run-1" for own in machines.folders]
+    call("gather", runs[2], runs[1])
+    assert job(SWEEP, machines.folders[2]).stdout == good[0] and first_step(runs[2]) >= 1400

@@ -33,13 +33,6 @@ std::optional<std::uint64_t> known_inode(const Path& file) try {
   return {};
 }
 
-sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
-  if (log.end.entries == 0) return log.end;
-  sim::KnownLog known(log.files, log.end);
-  while (known.place().last_step < log.end.last_step && known.next()) continue;
-  return known.place();
-}
-
 }  // namespace
 
 LogCopies::LogCopies(Communicator& communicator, const Path& folder,

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "launch/folder/files/model_copy.hpp"
 #include "simulator/changes/change_log.hpp"
@@ -76,7 +77,11 @@ Course Course::get(ByteReader& reader) {
   return course;
 }
 
-std::optional<ScriptEnd> common_end(std::span<const Course> courses) {
+std::optional<ScriptEnd> common_end(std::span<const Course> all) {
+  std::vector<Course> courses;
+  std::ranges::copy_if(all, std::back_inserter(courses), [&](const Course& each) {
+    return std::ranges::none_of(all, std::bind_front(&Course::is_outdated_by, &each));
+  });
   const Course& leader = *std::ranges::max_element(courses, {}, [](const Course& each) {
     return std::tuple(each.is_bound(), each.is_bound() ? each.end() : each.logged, each.stored.has_value());
   });

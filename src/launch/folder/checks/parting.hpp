@@ -28,8 +28,8 @@ struct Course {
   ScriptEnd end() const { return is_released ? logged : stored.value_or(logged); }
   /// Whether it has saved a step that depends on where the script has ended.
   bool is_bound() const { return (is_released || stored) && reached > 0 && reached >= end().step; }
-  /// Whether the script has taken this end back in a later job, and has saved later steps in `other`. The
-  /// ranks then check the rest of the log.
+  /// Whether the script has taken this end back in a later job, and has saved later steps in `other`. Whoever
+  /// then reads both logs checks the rest.
   bool is_outdated_by(const Course& other) const {
     return is_released && stored != logged && reached <= logged.step &&
            logged.step < std::min(other.logged.step, other.reached);
@@ -40,7 +40,7 @@ struct Course {
 };
 
 /// The end that the folders' common history has from now on. Empty if damage hides it. Throws InputError if
-/// they have parted, or DiskError if a failed read may only make it seem so.
-std::optional<ScriptEnd> common_end(std::span<const Course> courses);
+/// they have parted, or DiskError if a failed read may only make it seem so. Outdated ones have no say.
+std::optional<ScriptEnd> common_end(std::span<const Course> all);
 
 }  // namespace spikemux::launch

@@ -38,6 +38,13 @@ std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {
   return sim::digest_of_changes(sim::best_log_in(model_folder(folder)), step);
 }
 
+sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
+  if (log.end.entries == 0) return log.end;
+  sim::KnownLog known(log.files, log.end);
+  while (known.place().last_step < log.end.last_step && known.next()) continue;
+  return known.place();
+}
+
 void lengthen(Manifest& manifest, Step last_step, double step_ms) {
   if (std::llround(settings_from(manifest.options).duration_ms.value_or(0) / step_ms) >= last_step) return;
   manifest.options = changed(manifest.options, normalised({{"duration", number_text(last_step * step_ms)}}));

@@ -18,6 +18,9 @@ void require_changes_until(Step step, const Path& folder, const Manifest& manife
 /// sim::digest_of_changes() of the run in `folder`.
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 
+/// The place up to which no later job takes a log back.
+sim::LogPlace after_last_simulate(const sim::FoundLog& log);
+
 /// Unless the duration already reaches that step.
 void lengthen(Manifest& manifest, Step last_step, double step_ms);
 /// Writes the manifest, unless the folder's is at least as long.

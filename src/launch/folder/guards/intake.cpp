@@ -16,6 +16,7 @@
 #include "launch/folder/guards/folder_lock.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/folder/guards/links.hpp"
+#include "launch/serving/answer_file.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/files.hpp"
@@ -82,24 +83,43 @@ void take_verdict(const Path& folder, const Manifest& theirs, Disk& disk) {
   if (has_spare_manifest(folder)) write_spare_manifest(folder, own, disk);
 }
 
-void refuse_other_history(const Path& folder, const OtherFolder& other) {
-  const Manifest own = read_manifest(folder).value();
-  if (!own.has_changes()) return;
-  common_end(std::array{Course::of(folder, own, steps_in(folder).first),
-                        Course::of(other.path, other.manifest, steps_in(other.path).first)});
+/// Which of two folders has missed a job of the run's script.
+enum class Outdated { neither, own, other };
+
+Outdated refuse_other_history(const Path& folder, const OtherFolder& other) {
+  const Manifest manifest = read_manifest(folder).value();
+  if (!manifest.has_changes()) return Outdated::neither;
+  const Course own = Course::of(folder, manifest, steps_in(folder).first),
+               theirs = Course::of(other.path, other.manifest, steps_in(other.path).first);
+  common_end(std::array{own, theirs});
+  const bool is_behind = own.is_outdated_by(theirs);
+  if (!is_behind && !theirs.is_outdated_by(own)) return Outdated::neither;
+  const sim::FoundLog older(model_folder(is_behind ? folder : other.path));
+  if (is_known_to_hold(sim::best_log_in(model_folder(is_behind ? other.path : folder)), {},
+                       after_last_simulate(older)))
+    return is_behind ? Outdated::own : Outdated::other;
+  throw InputError(
+      fmt::format("the run has gone on in two ways, which cannot be joined: its script made other changes in "
+                  "{} than in {}",
+                  other.path.string(), folder.string()));
 }
 
 /// Of one history, the longer log begins with the shorter.
-void take_log(const Path& folder, const Path& other, Disk& disk) {
-  if (!read_manifest(folder).value().has_changes()) return;
+void take_log(const Path& folder, const Path& other, bool is_outdated, Disk& disk) {
   const sim::FoundLog own(model_folder(folder)), theirs(model_folder(other));
   for (const sim::FoundLog* each : {&own, &theirs})
     each->require_no_more_than(std::max(own.end.bytes, theirs.end.bytes));
-  const bool is_longer = theirs.end.bytes > own.end.bytes;
   if (const std::optional<Bytes> edit = read_parting_edit(other, theirs.end.last_step))
     add_parting_edit(disk, folder, theirs.end.last_step, *edit);
-  if (!is_longer) return;
+  if (!is_outdated && theirs.end.bytes <= own.end.bytes) return;
   for (const Path& file : own.files) copy_log(disk, {theirs.files, theirs.end}, file);
+}
+
+void take_scripts_files(const Path& folder, const Path& other, Outdated outdated, Disk& disk) {
+  if (!read_manifest(folder).value().has_changes() || outdated == Outdated::other) return;
+  take_log(folder, other, outdated == Outdated::own, disk);
+  if (const FoundAnswers theirs(other); theirs.last.step > FoundAnswers(folder).last.step)
+    copy_log(disk, {theirs.log.files, theirs.events_end}, folder / copied_answers_name);
 }
 
 void take_report(const Path& folder, const Path& other, Disk& disk) {
@@ -113,12 +133,13 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
   } catch (const ReadFailure& failure) {
     unread.emplace_back(failure.what());
   }
-  refuse_other_history(folder, other);
+  const Outdated outdated = refuse_other_history(folder, other);
   const bool was_ahead = other.manifest && progress_in(other.path, *other.manifest) >
                                                progress_in(folder, read_manifest(folder).value());
   if (other.manifest) take_verdict(folder, *other.manifest, disk);
   if (was_ahead) take_options(folder, other, disk);
-  if (other.manifest) take_log(folder, other.path, disk);  // before the steps that rest on it
+  if (other.manifest)
+    take_scripts_files(folder, other.path, outdated, disk);  // before the steps that rest on them
   TakenIn taken;
   try {
     taken = take_in(disk, folder, other.path, other.manifest ? Kinship::same_run : Kinship::unknown);
@@ -129,7 +150,7 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
   for (const std::string& damage : taken.damage) say(damage);
   say(fmt::format("took in {} file{} of {}", taken.files, taken.files != 1 ? "s" : "", other.path.string()));
   if (!other.manifest && taken.files > 0)
-    take_log(folder, other.path, disk);  // Only its files have shown it to be kin.
+    take_scripts_files(folder, other.path, outdated, disk);  // Only its files have shown it to be kin.
   if (!was_ahead || steps_in(folder) != steps_in(other.path)) return;
   try {
     take_report(folder, other.path, disk);

@@ -90,12 +90,7 @@ bool Gathering::has_word(bool Consent::*word) const {
 
 std::optional<ScriptEnd> Gathering::script_end() const {
   std::vector<Course> courses;
-  for (const FolderState& folder : folders_) {
-    const auto outdates_it = [&](const FolderState& other) {
-      return folder.course.is_outdated_by(other.course);
-    };
-    if (std::ranges::none_of(folders_, outdates_it)) courses.push_back(folder.course);
-  }
+  for (const FolderState& folder : folders_) courses.push_back(folder.course);
   return common_end(courses);
 }
 

@@ -331,7 +331,7 @@ void Session::check_agreement(const Manifest& theirs, Step saved, const std::str
   // One that joins late has had no say in the terms.
   if (const auto& end = theirs.script_end; end && settled) {
     const Course others{"the folder on " + whose, {}, std::max(saved, end->step), *end, true, end};
-    if (!course_.is_outdated_by(others)) common_end(std::array{course_, others});
+    common_end(std::array{course_, others});
   }
   if (const std::string difference = disagreement(request_.options, theirs.options);
       settled && !difference.empty()) {
