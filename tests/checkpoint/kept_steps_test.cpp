@@ -1,5 +1,7 @@
 // A step that is listed as kept has all its copies after a recovery, or is named as lacking them.
-#include "checkpoint/files/names.hpp"
+#include <set>
+
+#include "base/reading.hpp"
 #include "checkpoint/stored_runs.hpp"
 #include "spikemux/kept_checkpoints.hpp"
 
@@ -93,13 +95,14 @@ TEST_P(KeptSteps, OutlastDamageToEachFileInTurn) {
 TEST_P(KeptSteps, HaveTheirCopiesOnOneDiskAsSoonAsTheyAreSaved) {
   policy.keep_period = 60;
   store(2, 1);
-  std::size_t files = 0;
+  std::multiset<Path> names;
   before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation == "rename" && path.filename().native().starts_with("saved120"))
-      files = files_in(kept_folder(folder(), 120), ".state").size();
+    if (operation != "rename" || !path.filename().native().starts_with("saved120")) return;
+    for (const Path& file : files_in(kept_folder(folder(), 120), ".state")) names.insert(file.filename());
   };
   finish(2, 1, end);
-  EXPECT_EQ(files, files_in(kept_folder(folder(), 120), ".state").size());
+  EXPECT_GT(names.count("part1.state"), 0U);
+  EXPECT_EQ(names.count("copy1.state"), names.count("part1.state"));
 }
 
 TEST_P(KeptSteps, AreReadBackAtTheFinish) {
@@ -157,8 +160,8 @@ TEST_P(KeptSteps, AreCompleteAgainOnceTheLeaversFoldersAreTakenIn) {
 TEST_P(KeptSteps, AreNotListedUnlessTheyAreWholeWhicheverFolderTheDiskRefuses) {
   store(2, 1);
   back_up();
-  std::atomic<int> calls = 1;
-  for (int nth = 0; nth < calls && !HasFailure(); ++nth) {
+  std::atomic<int> calls = 0;
+  for (int nth = 0; nth <= calls && !HasFailure(); ++nth) {
     SCOPED_TRACE(nth);
     put_back();
     calls = 0;
@@ -195,8 +198,8 @@ TEST_P(KeptSteps, MayBeRemovedAtAnyCallThatKeepsThem) {
   store(1, 1);
   back_up();
   policy.keep_period = 100;
-  std::atomic<int> calls = 1;
-  for (int nth = 0; nth < calls && !HasFailure(); ++nth) {
+  std::atomic<int> calls = 0;
+  for (int nth = 0; nth <= calls && !HasFailure(); ++nth) {
     SCOPED_TRACE(nth);
     put_back();
     calls = 0;
@@ -204,7 +207,13 @@ TEST_P(KeptSteps, MayBeRemovedAtAnyCallThatKeepsThem) {
       if (path.native().find("/kept/") != std::string::npos && calls++ == nth)
         fs::remove_all(kept_folder(folder(), 100));
     };
+    disk.before_new_folder = [&](const Path& path) {
+      if (path.native().find("/kept/") == std::string::npos || calls++ != nth) return;
+      fs::remove_all(kept_folder(folder(), 100));
+      throw ReadFailure("create", path, ENOENT);  // as when a parent goes just after it was made
+    };
     finish(1, 1, 120);
+    disk.before_new_folder = [](const Path&) {};
     before_disk = [](std::string_view, const Path&) {};
     if (!kept_steps(disk, folder()).empty()) expect_a_branch(1, 100);
   }

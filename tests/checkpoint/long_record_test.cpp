@@ -114,7 +114,7 @@ TEST_F(LongRecord, OutlastsEachRackAfterARecoveryWhicheverOldSegmentWasDamaged) 
         flip_bit(file, body_offset + 30);
         const Step step = stop_at(machines, 0).result.last_step;
         for (Machine nth = 0; nth < machines / 2; ++nth) fs::remove_all(folder((first + nth) % machines));
-        EXPECT_EQ(finish(machines, machines, step).result.first_step, step);
+        EXPECT_EQ(finish(machines, machines, step).starts.back(), step);
       }
     }
   }
@@ -126,7 +126,7 @@ TEST_F(LongRecord, OutlastsDamageToBothFilesOnOneDiskWithARecoveryBetween) {
   flip_bit(files_in(folder(), ".spikes").at(0), body_offset + 30);
   const Step step = stop_at(1, 0).result.last_step;
   flip_bit(files_in(folder(), ".copy").at(0), body_offset + 30);
-  EXPECT_EQ(finish(1, 1, step).result.first_step, step);
+  EXPECT_EQ(finish(1, 1, step).starts.back(), step);
 }
 
 TEST_F(LongRecord, IsNotDecodedByASecondRecoveryFromTheSameCheckpoint) {
