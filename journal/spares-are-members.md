@@ -15,7 +15,7 @@ This costs a spare one more load of the model, and the first machine one copy of
 
 ## Endings
 
-With the run's id in its folder, a spare must hear of a refusal, or that folder would keep the corrected `run` out. So the first two machines tell those outside of any end that all ranks share: a finish, a stop, a refusal, or a failure that one rank has spread.
+With the run's id in its folder, a spare must hear of a refusal, or that folder would keep the corrected `run` out. So the first two machines tell those outside of any end that all ranks share: a finish, a stop, a refusal, a timeout, or a failure that one rank has spread.
 Two tell, since the first may be the one whose own fault makes it leave while the others go on. A spare ignores the word of a generation that it knows to be over, such as that of machines which wake after their eviction.
 
 ## In a branch

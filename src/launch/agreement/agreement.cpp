@@ -45,6 +45,8 @@ const char* describe(Dismissal dismissal) {
       return "the run has finished without this machine";
     case Dismissal::run_stopped:
       return "the run has stopped without this machine";
+    case Dismissal::run_refused:
+      return "the run was refused";
     case Dismissal::no_answer:
       return "no answer";
     case Dismissal::no_progress:
@@ -122,6 +124,18 @@ void Agreement::wait_outside(const MemberState& state) {
   own_.waits_outside = has_waited_outside_ = true;
 }
 
+/// Machines that wake after their eviction end too, but the run goes on in a later generation.
+void Agreement::hear_of_end(const MemberState& last_word) {
+  const auto goes_on = [&](const auto& entry) {
+    return is_heard(entry.first) && entry.second.history.latest().number > last_word.history.latest().number;
+  };
+  if (!has_waited_outside_ || own_.terms || std::ranges::any_of(states_, goes_on)) return;
+  refusal_ = last_word.objection;
+  dismissal_ = !refusal_.empty()              ? Dismissal::run_refused
+               : last_word.stop == Stop::none ? Dismissal::run_finished
+                                              : Dismissal::run_stopped;
+}
+
 void Agreement::set_folder_state(Bytes folder_state) {
   own_.folder_state = std::move(folder_state);
   tell_all_present();
@@ -195,11 +209,7 @@ void Agreement::on_message(Rank from, ByteView message) {
     silence.since_reading = 0;
     return own_.terms ? void() : request_stop(state->stop);
   }
-  if (state->phase == Phase::gone) {
-    if (has_waited_outside_ && !own_.terms)
-      dismissal_ = state->stop == Stop::none ? Dismissal::run_finished : Dismissal::run_stopped;
-    return;
-  }
+  if (state->phase == Phase::gone) return hear_of_end(*state);
   MemberState& known = states_[from];
   if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
     callbacks_.on_objection(from, state->objection);
@@ -449,14 +459,12 @@ std::optional<Machine> Agreement::leader() const {
   return {};
 }
 
-void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, bool has_finished) {
+void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, MemberState last_word) {
   struct Deaf final : Receiver {
     void on_message(Rank /*from*/, ByteView /*message*/) override {}
     void on_link(Rank /*peer*/) override {}
   } deaf;
-  const MemberState last_word{.history = History::blank(transport.machines().processes()),
-                              .phase = Phase::gone,
-                              .stop = has_finished ? Stop::none : Stop::patient};
+  last_word.phase = Phase::gone;
   const Bytes message = last_word.encode(scheduler.now(), false);
   const ByteView part = message;
   for (const Machine machine : machines) transport.send(machine, {&part, 1});

@@ -40,6 +40,7 @@ enum class Dismissal : std::uint8_t {
   displaced,     ///< Another machine has its place in the others' list.
   run_finished,  ///< While it waited outside.
   run_stopped,   ///< Likewise.
+  run_refused,   ///< Likewise, at its start.
   no_answer,     ///< The timeout has passed, and nobody can be evicted.
   no_progress,   ///< Likewise, the progress timeout.
 };
@@ -93,6 +94,8 @@ class Agreement final : private Receiver {
   /// The machines that are known to have a rank that waits for a core.
   const MachineSet& starved() const { return starved_; }
   Dismissal dismissal() const { return dismissal_; }
+  /// Why the run was refused, with that dismissal.
+  const std::string& refusal() const { return refusal_; }
   /// By its ranks, while no eviction was expected.
   Duration waited() const { return waited_for_silent_ + waited_for_slow_; }
 
@@ -114,6 +117,7 @@ class Agreement final : private Receiver {
   void look_at_ranks();
   void find_disk_mates();
   void wait_outside(const MemberState& state);
+  void hear_of_end(const MemberState& last_word);
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
@@ -170,6 +174,7 @@ class Agreement final : private Receiver {
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   bool has_waited_outside_ = false;
   Dismissal dismissal_ = Dismissal::none;
+  std::string refusal_;
 
   // With ranks.
   Hearsay hearsay_;
@@ -182,7 +187,9 @@ class Agreement final : private Receiver {
   Duration waited_for_slow_{};
 };
 
-/// Tells the machines that may wait outside that the run has ended. It takes a few ticks at most.
-void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, bool has_finished);
+/// Tells the machines that may wait outside that the run has ended. It takes a few ticks at most. The
+/// `last_word` needs only its history, a stop unless the run has finished, and an objection if it was
+/// refused.
+void bid_farewell(Transport& transport, Scheduler& scheduler, MachineSet machines, MemberState last_word);
 
 }  // namespace spikemux::launch

@@ -183,8 +183,7 @@ def test_a_spares_folder_does_not_pass_for_a_run_that_has_saved_nothing(lab):
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)
     runs = resume_all(cluster, "--duration", 20)
-    expect_kept_steps(runs[:2], saved)
-    runs[2].stop()
+    expect_kept_steps(runs, saved)
     cluster.resume_until(20, LOST_STEPS)
     lab.check()
 
@@ -194,8 +193,7 @@ def test_a_start_that_lacks_saved_state_is_refused_as_without_spares(lab):
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder / "checkpoints")
     runs = resume_all(cluster, "--duration", 40)
-    expect_kept_steps(runs[:2], 200)
-    runs[2].stop()
+    expect_kept_steps(runs, 200)
     cluster.resume_until(40, LOST_STEPS)
     lab.check()
 

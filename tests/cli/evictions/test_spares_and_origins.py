@@ -8,7 +8,7 @@ from commands import ends
 from earlier import DATA
 from evicting import EVICT, WAITS, begin_with_spares
 from lab import ENDLESS
-from witnesses import LOST_STEPS, crash_after_saves, expect_kept_steps, refusal, resume_all
+from witnesses import LOST_STEPS, UnsharedCluster, crash_after_saves, expect_kept_steps, refusal, resume_all
 
 SPARE = ("--spares", 1, *EVICT)
 
@@ -30,7 +30,7 @@ def test_a_waiting_spare_does_not_begin_the_run_anew(lab):
     for folder in cluster.folders[:2]:
         shutil.rmtree(lab.path / folder)
     runs[2].when(lambda status: status["waiting_for"], "the spare to miss the others")
-    expect_kept_steps([cluster.resume(0), cluster.resume(1)], saved)
+    expect_kept_steps([cluster.resume(0), cluster.resume(1), runs[2]], saved)
 
 
 def test_a_spare_that_came_with_a_resume_has_a_whole_folder(lab):
@@ -58,7 +58,19 @@ def test_a_spare_with_a_copy_of_another_disk_does_not_stand_for_the_missing_one(
     cluster = Cluster(lab, 3)
     for each, folder in zip((0, 1, 1), cluster.folders, strict=True):
         shutil.copytree(DATA / f"hosts-0.8.2/host{each}", lab.path / folder)
-    assert "only 2 of the run's 3 disks" in refusal(resume_all(cluster, "--duration", 70, *SPARE)[:2])
+    assert "only 2 of the run's 3 disks" in refusal(resume_all(cluster, "--duration", 70, *SPARE))
+
+
+def test_a_spare_hears_of_a_refusal_and_of_a_failure(lab):
+    cluster = UnsharedCluster(lab, 3)
+    runs = [cluster.run(each, *SPARE) for each in cluster.all]
+    refusal(runs)
+    assert "--evict-after needs a witness" in runs[2].log
+    assert not any((lab.path / folder).exists() for folder in cluster.folders)
+    (lab.path / "kept").mkdir()
+    runs = begin_with_spares(cluster, 1, "--witness", lab.path / "kept", "--progress-timeout", 10)
+    (lab.path / "kept").rename(lab.path / "unmounted")
+    assert ends(runs) == [3] * 3 and "the run has stopped without this machine" in runs[2].log
 
 
 @pytest.mark.parametrize("origin_of_spare", ["as it is", "without an id"])

@@ -195,16 +195,27 @@ class Launcher {
       if (!outcome) return {exit_to_rejoin, State::failed, {}};  // to wait outside again
       // A launcher that has missed this end must not give its terms to the next command.
       if (outcome->in_order) session_.note_end(state.begun);
-      if (outcome->in_order && machine_ == state.history.latest().machines.front()) tell_outsiders(*outcome);
+      if (speaks_of_end(*outcome, state.history.latest())) tell_outsiders(*outcome, state.history);
       return *outcome;
     }
   }
 
+  /// A machine's own fault may end only that machine. If it ends the run, the next has heard of it.
+  bool speaks_of_end(const Outcome& outcome, const Generation& generation) const {
+    const Machine position = position_in(generation.machines, machine_);
+    if (outcome.in_order) return position == 0;
+    const bool is_refusal = outcome.is_of_ranks && outcome.exit_status == exit_bad_input;
+    return position < 2 && (is_refusal || !outcome.first_hand || outcome.timed_out);
+  }
+
   /// Those of a script hear of the end from its crew.
-  void tell_outsiders(const Outcome& outcome) try {
+  void tell_outsiders(const Outcome& outcome, const History& history) try {
     if (evicted().empty() || session_.job().is_served) return;
     bid_farewell(*connect_launchers(CallsBack::all, session_.job().manifest, evicted()),
-                 *make_system_scheduler(), evicted(), outcome.exit_status == exit_finished);
+                 *make_system_scheduler(), evicted(),
+                 {.history = history,
+                  .stop = outcome.exit_status == exit_finished ? Stop::none : Stop::patient,
+                  .objection = outcome.exit_status == exit_bad_input ? outcome.message : ""});
   } catch (const Fault&) {  // They then leave after their timeout.
   }
 
@@ -336,7 +347,9 @@ int run_as_launcher(Request request) {
     }
     request.model_file.reset();
     request.origin.reset();
+    const std::string witness = request.named_witness();
     request.options = own_part(request.options);
+    if (!witness.empty()) request.options["witness"] = witness;  // to log in there
     request.consent = {};
   }
 }

@@ -224,10 +224,10 @@ void Startup::while_busy(const std::function<void()>& work) {
     const std::stop_callback wake(end, [this] { transport_.wake(); });
     try {
       turn_until([&] { return end.stop_requested(); });
-    } catch (const NotNeeded&) {
-      return;
     } catch (const std::exception& error) {
-      group_.end_now(outcome_of(error));
+      // The folder must be whole before it is left, or taken back.
+      const Dismissal why = agreement_.dismissal();
+      if (why != Dismissal::run_finished && why != Dismissal::run_refused) group_.end_now(outcome_of(error));
     }
   });
   work();
@@ -267,6 +267,7 @@ void Startup::turn(const MachineSet& awaited) {
   agreement_.turn();
   if (agreement_.dismissal() == Dismissal::run_finished)
     throw NotNeeded(launch::describe(Dismissal::run_finished));
+  if (agreement_.dismissal() == Dismissal::run_refused) throw InputError(agreement_.refusal());
   if (agreement_.dismissal() != Dismissal::none) throw Fault(launch::describe(agreement_.dismissal()));
 }
 

@@ -46,7 +46,7 @@ class Startup {
   /// Tells the others of a change in this member's folder, such as that it now has the model.
   void offer(const std::function<void(FolderState&)>& change);
   /// Runs `work`, while another thread answers the members, refreshes the status and heeds signals. What a
-  /// wait would throw then ends the process, but NotNeeded is left to the next wait.
+  /// wait would throw then ends the process, but the run's finish or refusal is left to the next wait.
   void while_busy(const std::function<void()>& work);
   /// Waits until all members have loaded the model, or one has started its ranks.
   void start_together();
