@@ -5,6 +5,8 @@
 A learning network ran from 7 to 185 Hz within 32 s, and only the time left changed in the progress line. A run must show its rates and weights while it goes on, for at most 1% of its time,
 with 160 populations and 800 learning projections, and stop by itself if asked.
 
+The sample, the bounds and the counts were changed later: see the bugs [2598](bugs/2598-the-mean-weight-is-far-off.md), [2599](bugs/2599-weights-at-their-bounds-are-missed.md) and [2692](bugs/2692-a-fault-changes-what-stop-above-sees.md).
+
 ## The design
 
 | Question | Chosen | Not chosen, and why |

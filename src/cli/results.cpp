@@ -81,7 +81,8 @@ void export_chosen_weights(const Arguments& arguments, const sim::Model& model, 
   if ((summary.bins || summary.has_means) && arguments.weight_format != sim::WeightFormat::csv)
     throw InputError("--histogram and --means give only CSV");
   if (summary.bins) {
-    sim::export_weight_histogram(model.synapse_types[type], summary, scan, arguments.output);
+    const auto type_as_saved = [&] { return model.synapse_types[type].in_step(reader().step()); };
+    sim::export_weight_histogram(type_as_saved, summary, scan, arguments.output);
   } else if (summary.has_means) {
     sim::export_weight_means(model, summary.groups, scan, arguments.output);
   } else {

@@ -317,7 +317,7 @@ def test_the_vital_signs_include_later_learning(tmp_path):
     nest.Simulate(1000)
     status = call("status", last_run(tmp_path).folder)
     assert "learned weights  at 1500 ms" in status
-    assert "mean 77, 0.0% at 0, 0.0% at Wmax (stdp_synapse from step 6000)" in status
+    assert "mean 77, 0.0% at the weak bound, 0.0% at the strong (stdp_synapse from step 6000)" in status
 
 
 def test_a_weight_recorder_sees_later_connections():

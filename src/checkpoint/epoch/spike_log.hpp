@@ -67,6 +67,7 @@ class WithoutTrains final : public ItemReader {
  public:
   explicit WithoutTrains(ItemReader& stored) : stored_(stored) {}
   void read(SourceId id, Bytes& item) override;
+  Totals totals() const override { return stored_.totals(); }
 
  private:
   ItemReader& stored_;

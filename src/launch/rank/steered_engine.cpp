@@ -16,6 +16,7 @@
 #include "simulator/dynamics/input/input_grid.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/dynamics/learning/broken_weight.hpp"
+#include "simulator/engine/state/vitals_meter.hpp"
 #include "simulator/model/branches/lineage.hpp"
 
 namespace spikemux::launch {
@@ -47,13 +48,24 @@ bool make_room(ByteView body, sim::Model& model) {
   return sim::make_room_for(largest.type, largest.magnitude, model);
 }
 
+static_assert(steered_total_count <= sim::VitalsMeter::first_total);
+
+Totals sum_of(Totals totals, const Totals& more) {
+  totals.resize(std::max(totals.size(), more.size()));
+  std::ranges::transform(more, totals, totals.begin(), std::plus());
+  return totals;
+}
+
 /// NEST judges a slice's samples by the window that its multimeter has when the next slice begins. So while
 /// this lives, the model's multimeters sample at all times.
 class OpenWindows {
  public:
   explicit OpenWindows(sim::Model& model) : model_(model) {
-    for (sim::Recorder& each : model.recorders)
-      windows_[each.id] = {std::exchange(each.start, 0), std::exchange(each.stop, max_step)};
+    for (sim::Recorder& each : model.recorders) {
+      windows_[each.id] = {each.start, each.stop};
+      if (std::holds_alternative<sim::Multimeter>(each.model))
+        std::tie(each.start, each.stop) = std::pair(0, max_step);
+    }
   }
   OpenWindows(const OpenWindows&) = delete;
   ~OpenWindows() {
@@ -237,7 +249,7 @@ void SteeredEngine::go_to_saved(Step step, const ItemReader& totals) {
                        director_ ? std::optional(director_->changes_so_far()) : std::nullopt, job_.folder);
   lengthen(job_.manifest, step, first_.step_ms);  // for the report, if nothing is left to simulate
   loaded_totals_ = totals.totals();
-  loaded_totals_.resize(steered_total_count);
+  loaded_totals_.resize(std::max<std::size_t>(loaded_totals_.size(), steered_total_count));
 }
 
 bool SteeredEngine::can_replay() const {
@@ -391,6 +403,7 @@ void SteeredEngine::rebuild(sim::OriginModel origin, const std::function<void()>
   ItemsInMemory items;
   balanced_.save(items);
   earlier_totals_ = totals();
+  items.set_totals(sum_of(loaded_totals_, earlier_totals_));
   balanced_.rebuild([&] {
     change();
     ++builds_;
@@ -459,6 +472,7 @@ void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
   std::vector<Sample> samples;
   engine().hold(steps, held_);
   balanced_.take_samples(samples);
+  if (const sim::Vitals* vitals = engine().take_vitals()) monitor_.on_vitals(*vitals, model());
   step_ = steps.last;
   std::ranges::copy(std::span(held_).subspan(held), std::back_inserter(fired_));
   std::ranges::copy_if(std::span(held_).subspan(held), std::back_inserter(record),
@@ -548,10 +562,8 @@ void SteeredEngine::secure_log(bool checks_all) {
 }
 
 Totals SteeredEngine::totals() const {
-  Totals totals = balanced_.totals();
-  std::ranges::transform(totals, earlier_totals_, totals.begin(), std::plus());
+  Totals totals = sum_of(balanced_.totals(), earlier_totals_);
   // These are not sums over time, so each rank takes back what it has loaded.
-  totals.resize(steered_total_count);
   totals[total_step] = (director_ ? passed_ : 0) - loaded_totals_.at(total_step);
   totals[total_changes] = (director_ ? director_->changes_so_far() : 0) - loaded_totals_.at(total_changes);
   totals[total_released] = (director_ && goal_.is_release() ? 1 : 0) - loaded_totals_.at(total_released);

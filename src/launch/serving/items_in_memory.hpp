@@ -16,10 +16,13 @@ class ItemsInMemory final : public ItemWriter, public ItemReader {
     items_[id] = std::move(copy);
   }
   void read(SourceId id, Bytes& item) override { item = items_.at(id); }
+  void set_totals(Totals totals) { totals_ = std::move(totals); }
+  Totals totals() const override { return totals_; }
 
  private:
   std::mutex mutex_;
   std::unordered_map<SourceId, Bytes> items_;
+  Totals totals_;
 };
 
 }  // namespace spikemux::launch

@@ -70,10 +70,10 @@ std::string table_of(const sim::Vitals& vitals, const sim::VitalsLegend& legend)
   text += fmt::format("learned weights  at {:.10g} ms\n", vitals.step * legend.step_ms);
   for (const std::size_t at : highest(vitals.weights, most_rows, saturation)) {
     const sim::WeightSigns& signs = vitals.weights[at];
-    const std::string numbers = std::isnan(signs.mean)
-                                    ? "no synapse in the sample"
-                                    : fmt::format("mean {:.4g}, {:.1f}% at 0, {:.1f}% at Wmax", signs.mean,
-                                                  100 * signs.at_zero, 100 * signs.at_wmax);
+    const std::string numbers =
+        std::isnan(signs.mean) ? "no synapse in the sample"
+                               : fmt::format("mean {:.4g}, {:.1f}% at the weak bound, {:.1f}% at the strong",
+                                             signs.mean, 100 * signs.at_zero, 100 * signs.at_wmax);
     text += fmt::format("  {:14} {} ({})\n", printable(legend.groups[at].name()), numbers,
                         printable(legend.groups[at].synapse_type));
   }

@@ -95,6 +95,7 @@ class Engine::Impl final : public Replayer {
   void reset() {
     is_mid_replay_ = false;
     start_at(0);
+    vitals_.go_on_from(0, {});
     if (!std::exchange(changed_, false)) return;
     items_.reset();
     neurons_.traces().reset_rows(model_, workers_);
@@ -104,6 +105,7 @@ class Engine::Impl final : public Replayer {
     changed_ = true;
     is_mid_replay_ = false;
     start_at(step);
+    vitals_.go_on_from(step, items.totals());
     if (is_brief) {
       BriefInput brief = brief_input(volleys_in_items(network_, workers_, items, step));
       items_.load(items, &brief);
@@ -198,7 +200,7 @@ class Engine::Impl final : public Replayer {
     });
     workers_.run([&](Worker worker) { neurons_.offer_tiles(worker); });
     const Spike overflow = gather_spikes();
-    vitals_.count(fired_);
+    vitals_.count(interval, fired_);
     if (all_reduce(communicator_, Channel::main, {overflow.step}, Reduction::max)[0] != 0) fail_on(overflow);
     extend_modulations(network_, communicator_, interval, fired_);
     fired.insert(fired.end(), fired_.begin(), fired_.end());
@@ -230,7 +232,7 @@ class Engine::Impl final : public Replayer {
       const Stopwatch stopwatch(advance_time_);
       deliver_all();
     }
-    return &vitals_.measure(communicator_, input_.now());
+    return vitals_.measure(communicator_, neurons_.history(), input_.now());
   }
 
   const Placement& placement() const { return network_.placement(); }
@@ -302,6 +304,7 @@ class Engine::Impl final : public Replayer {
     totals[total_delivery_digest] = earlier_digest_ + (drawn_ ? drawn_->digest() : 0);
     for (const auto& deliverer : deliverers_) totals[total_delivery_digest] += deliverer->digest();
     if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = input_.now() - first_step_;
+    vitals_.add_to(totals);
     return totals;
   }
 
@@ -416,7 +419,6 @@ class Engine::Impl final : public Replayer {
     network_.follow_schedules(step + 1);
     neurons_.in_flight().restart(network_.longest_delay());
     first_step_ = step;
-    vitals_.restart(step);
     earlier_digest_ = 0;
     if (drawn_) drawn_->forget_digest();
     undelivered_ = false;
@@ -444,7 +446,7 @@ class Engine::Impl final : public Replayer {
     }
 
     const Spike overflow = gather_spikes();
-    vitals_.count(fired_);
+    vitals_.count(interval, fired_);
     if (overflow.step != 0) {
       ballot.any |= overflow_vote;
       fired_.clear();
@@ -615,7 +617,7 @@ class Engine::Impl final : public Replayer {
   Ballot ballot_;
   bool undelivered_ = false;
   alignas(64) std::vector<Spike> fired_;
-  VitalsMeter vitals_{network_, workers_};
+  VitalsMeter vitals_{network_, workers_, communicator_.rank()};
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   Step first_step_ = 0;
   bool changed_ = false;        // since step 0

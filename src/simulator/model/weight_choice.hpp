@@ -20,7 +20,9 @@ inline bool is_chosen(const std::vector<bool>& list, std::size_t position) {
   return list.empty() || list[position];
 }
 
-using WeightTerm = std::function<void(Worker, SourceId source, SourceId target, double weight)>;
+/// `own_wmax` is NaN unless that synapse has a Wmax of its own.
+using WeightTerm =
+    std::function<void(Worker, SourceId source, SourceId target, double weight, double own_wmax)>;
 
 /// Gives each of up to so many workers a portion of the targets at a time, by target and then by source. It
 /// then calls `end_portion` on the caller's thread, in the targets' order.

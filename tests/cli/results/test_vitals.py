@@ -59,7 +59,8 @@ def test_status_has_the_rates_and_weights_that_the_readers_give(lab):
         assert group["mean"] == pytest.approx(mean, rel=1e-5)
         assert group["at_wmax"] == pytest.approx(sum(w >= 1.9 for w in weights) / len(weights), abs=1e-5)
     assert status["weights"][0]["at_wmax"] > 0.9 and status["weights"][1]["at_zero"] == 1
-    assert "state -> quiet mean 0, 100.0% at 0, 0.0% at Wmax (fading)" in lab.call("status", "run").stdout
+    text = lab.call("status", "run").stdout
+    assert "state -> quiet mean 0, 100.0% at the weak bound, 0.0% at the strong (fading)" in text
     assert lab.call("status", "run", "--json").stdout.count('"state":') == 1  # which job.sh searches for
 
 
@@ -78,8 +79,7 @@ def test_a_sample_of_many_synapses_is_the_same_on_every_layout(lab):
 def test_the_course_outlasts_a_resume_and_a_damaged_file(lab):
     lab.call("run", "model.toml", "--out", "run", "--duration", 1400)
     lab.call("resume", "run", "--duration", 2000)
-    # The 100 ms up to 1,500 are too few for a rate.
-    assert "from 1400 to 2000 ms" in lab.call("status", "run").stdout
+    assert "from 1500 to 2000 ms" in lab.call("status", "run").stdout
     lab.call("plot", "run", "--output", "plot.svg")
     plot = (lab.path / "plot.svg").read_text()
     for words in ("unrecorded populations", "Mean weight of growing", "at their bounds", "quiet -&gt; state"):
@@ -87,7 +87,7 @@ def test_the_course_outlasts_a_resume_and_a_damaged_file(lab):
 
     newest = max((lab.path / "run/status").glob("vitals-*"), key=lambda path: int(path.name[7:]))
     newest.write_bytes(newest.read_bytes()[:-1] + b"x")
-    assert lab.status()["measured_step"] == 10_000
+    assert lab.status()["measured_step"] == 15_000
 
 
 def test_a_population_that_runs_away_stops_the_run(lab):
@@ -146,3 +146,20 @@ def test_the_plot_fits_its_axes_to_weights_in_any_units(lab):
     lab.call("plot", "run", "--output", "plot.svg")
     picture = (lab.path / "plot.svg").read_text()
     assert "e-11<" in picture and "e-09<" not in picture
+
+
+@pytest.mark.parametrize("saving", ["checkpoint", "4checkpoints"])
+@pytest.mark.parametrize(("burst", "pause", "limit", "status"), [(500, 900, 60, 3), (850, 740, 90, 0)])
+def test_a_resume_within_a_period_changes_no_rate(lab, saving, burst, pause, limit, status):
+    """The burst gives about 70 Hz over its half second, and 115 Hz over the second half."""
+    options = (
+        f"--set=stimulus.1.start={burst}",
+        f"--set=stimulus.1.stop={burst + 100}",
+        "--stop-above",
+        limit,
+    )
+    options += ("--set=population.state.params.I_e=0", "--checkpoint-every", 20, "--weights-every", saving)
+    lab.call("run", "model.toml", "--out", "straight", *options, "--duration", 1100, expect=status)
+    lab.call("run", "model.toml", "--out", "run", *options, "--duration", pause, "--processes", 3)
+    lab.call("resume", "run", "--duration", 1100, "--processes", 2, expect=status)
+    assert lab.status()["rates"] == lab.status("straight")["rates"]

@@ -21,6 +21,7 @@ class BranchItems final : public ItemReader {
   BranchItems(const Model& model, const Placement& placement, Communicator& communicator, ItemReader& saved);
 
   void read(SourceId neuron, Bytes& item) override;
+  Totals totals() const override { return saved_.totals(); }
 
  private:
   std::vector<Volley> gather_spikes_in_flight(const Placement& placement, Communicator& communicator);

@@ -6,19 +6,29 @@
 
 namespace spikemux::sim {
 
-VitalsMeter::VitalsMeter(Network& network, Workers& workers) : network_(network), workers_(workers) {
-  restart(0);
+VitalsMeter::VitalsMeter(Network& network, Workers& workers, Rank rank)
+    : network_(network),
+      workers_(workers),
+      counts_steps_(rank == 0),
+      period_(std::max(1LL, std::llround(vitals_period_ms / network.model().step_ms))) {
+  go_on_from(0, {});
 }
 
-void VitalsMeter::restart(Step step) {
-  const Model& model = network_.model();
-  const std::uint64_t period = std::max(1LL, std::llround(vitals_period_ms / model.step_ms));
-  after_ = step;
-  due_ = ((step + period / 2) / period + 1) * period;
-  spikes_.assign(model.populations.size(), 0);
+void VitalsMeter::go_on_from(Step step, const Totals& saved) {
+  due_ = (step / period_ + 1) * period_;
+  loaded_.assign(saved.begin() + static_cast<std::ptrdiff_t>(std::min(first_total, saved.size())),
+                 saved.end());
+  loaded_.resize(1 + network_.model().populations.size());
+  counts_ = loaded_;
 }
 
-void VitalsMeter::count(std::span<const Spike> fired) {
+void VitalsMeter::add_to(Totals& totals) const {
+  totals.resize(first_total);
+  std::ranges::transform(counts_, loaded_, std::back_inserter(totals), std::minus());
+}
+
+void VitalsMeter::count(Interval steps, std::span<const Spike> fired) {
+  if (counts_steps_) counts_[0] += steps.steps();
   const std::span<const Population> populations = network_.model().populations;
   // Neighbours in the list are mostly of one population.
   for (auto first = fired.begin(); first != fired.end();) {
@@ -26,22 +36,24 @@ void VitalsMeter::count(std::span<const Spike> fired) {
     const auto end = std::find_if_not(first, fired.end(), [neurons = populations[at].neurons](Spike spike) {
       return neurons.contains(spike.source);
     });
-    spikes_[at] += end - std::exchange(first, end);
+    counts_[1 + at] += end - std::exchange(first, end);
   }
 }
 
-const Vitals& VitalsMeter::measure(Communicator& communicator, Step step) {
+const Vitals* VitalsMeter::measure(Communicator& communicator, const SpikeHistory* history, Step step) {
   const Model& model = network_.model();
+  due_ = (step / period_ + 1) * period_;
+  const Totals sums = all_reduce(communicator, Channel::main, counts_, Reduction::sum);
+  if (2 * sums[0] < period_) return nullptr;
   if (!probes_) probes_.emplace(network_, workers_);
-  newest_ = {after_, step, {}, probes_->read(communicator, step)};
-  const std::vector<std::uint64_t> spikes = all_reduce(communicator, Channel::main, spikes_, Reduction::sum);
-  const double seconds = (step - after_) * model.step_ms / 1000;
-  for (std::size_t at = 0; at < spikes.size(); ++at) {
+  newest_ = {static_cast<Step>(step - sums[0]), step, {}, probes_->read(communicator, history, step)};
+  const double seconds = static_cast<double>(sums[0]) * model.step_ms / 1000;
+  for (std::size_t at = 0; at < model.populations.size(); ++at) {
     const double neurons = model.populations[at].neurons.size;
-    newest_.rates_hz.push_back(static_cast<float>(static_cast<double>(spikes[at]) / neurons / seconds));
+    newest_.rates_hz.push_back(static_cast<float>(static_cast<double>(sums[1 + at]) / neurons / seconds));
   }
-  restart(step);
-  return newest_;
+  std::ranges::fill(counts_, 0);
+  return &newest_;
 }
 
 }  // namespace spikemux::sim

@@ -1,31 +1,43 @@
 // Measures a run's vital signs. An interval pays only for counting its own process's spikes.
+//
+// The counts since the last reading are among a checkpoint's totals, so no fault or rebuild changes a rate.
 #pragma once
 
 #include <optional>
 
 #include "simulator/engine/state/weight_probes.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::sim {
 
 class VitalsMeter {
  public:
-  /// Keeps both references.
-  VitalsMeter(Network& network, Workers& workers);
+  /// From this position on, the totals have the steps since the last reading, and each population's spikes.
+  static constexpr std::size_t first_total = 8;
 
-  /// Forgets the spikes up to `step`.
-  void restart(Step step);
-  void count(std::span<const Spike> fired);
-  /// From each multiple of the period on, unless that would give rates of less than half a period.
+  /// Keeps both references.
+  VitalsMeter(Network& network, Workers& workers, Rank rank);
+
+  /// With this process's share of the totals that were saved after `step`.
+  void go_on_from(Step step, const Totals& saved);
+  /// Appends what has changed since then.
+  void add_to(Totals& totals) const;
+  /// All of this process's spikes in those steps.
+  void count(Interval steps, std::span<const Spike> fired);
+  /// From each multiple of the period on.
   bool is_due(Step step) const { return step >= due_; }
-  /// Collective. No delivery may be under way. The result holds until the next call.
-  const Vitals& measure(Communicator& communicator, Step step);
+  /// Collective. No delivery may be under way. The result holds until the next call. It is null if the counts
+  /// are of less than half a period, as after a checkpoint of an earlier release. They then go on.
+  const Vitals* measure(Communicator& communicator, const SpikeHistory* history, Step step);
 
  private:
   Network& network_;
   Workers& workers_;
-  Step after_ = 0;
+  bool counts_steps_;  // Only one process does, since the totals add up.
+  std::uint64_t period_;
   std::uint64_t due_ = 0;
-  std::vector<std::uint64_t> spikes_;  // by population
+  Totals counts_;
+  Totals loaded_;
   std::optional<WeightProbes>
       probes_;  // from the first reading on, so that no build or recovery waits for it
   Vitals newest_;

@@ -5,72 +5,69 @@
 #include <cstdint>
 #include <limits>
 
+#include "simulator/engine/state/modulated_synapses.hpp"
+#include "simulator/synapses/individual.hpp"
+
 namespace spikemux::sim {
 namespace {
 
-/// Rows go by source, so few sources make the search short.
-constexpr double sources_of_a_group = 256;
 /// A probe is a cache miss, so there is one for so many synapses, within these limits for a group.
 constexpr double synapses_a_probe = 256;
-constexpr double fewest_probes = 256;
+constexpr double fewest_probes = 1024;
 constexpr double most_probes = 4096;
+/// Beside the neurons' own update, so many more cost under 1%. The groups share them.
+constexpr double free_probes_a_neuron = 16;
+constexpr double most_free_probes = 1 << 18;
 
-/// From 0 to just under 1.
-double lot_of(std::uint64_t key) { return static_cast<double>(mix(key + 1) >> 11) * 0x1p-53; }
+/// Roberts's R2 sequence. Unlike a hash, it gives each stretch of sources or targets, such as a cue, its
+/// share of the sample.
+std::uint64_t lot_of(SourceId source, SourceId target) {
+  return source * 0xC13FA9A902A6328FULL + target * 0x91E10DA5C79E7B1DULL;
+}
 
-/// A pair of neurons is probed if both lots are below these.
-struct Odds {
-  double of_source = 1;
-  double of_pair = 1;
-};
-
-Odds odds_in(const Model& model, const WeightGroup& group) {
+/// A pair of neurons is probed unless its lot is higher.
+std::uint64_t last_lot_in(const Model& model, const WeightGroup& group, std::size_t groups) {
   double synapses = 0;
   for (const std::uint32_t at : group.projections)
     synapses += bounds_of(model, model.projections[at]).expected_connections;
-  const double wanted = std::clamp(synapses / synapses_a_probe, fewest_probes, most_probes);
-  const double share = wanted / std::max(synapses, 1.0);
-  const double of_source = std::min(1.0, std::max(sources_of_a_group / group.sources.size, share));
-  return {of_source, share / of_source};
+  const double free = std::min(free_probes_a_neuron * static_cast<double>(model.neurons()), most_free_probes);
+  const double wanted = std::max(std::clamp(synapses / synapses_a_probe, fewest_probes, most_probes),
+                                 free / static_cast<double>(groups));
+  return wanted >= synapses ? UINT64_MAX : static_cast<std::uint64_t>(wanted / synapses * 0x1p63) * 2;
 }
 
+struct Candidate {
+  std::uint32_t group;
+  std::uint64_t last_lot;
+};
+
 /// The groups of one synapse type, by the populations of their sources.
-class Candidates {
- public:
-  struct Group {
-    std::size_t position;
-    NeuronRange sources;
-    NeuronRange targets;
-    Odds odds;
-  };
+std::vector<std::vector<Candidate>> candidates_of(const Model& model, std::span<const WeightGroup> groups,
+                                                  SynapseType type) {
+  std::vector<std::vector<Candidate>> by_population(model.populations.size());
+  for (std::uint32_t at = 0; at < groups.size(); ++at) {
+    if (groups[at].type != type) continue;
+    const NeuronRange sources = groups[at].sources;
+    const Candidate candidate = {at, last_lot_in(model, groups[at], groups.size())};
+    const std::size_t last = find_population(model.populations, sources.first + sources.size - 1);
+    for (std::size_t each = find_population(model.populations, sources.first); each <= last; ++each)
+      by_population[each].push_back(candidate);
+  }
+  return by_population;
+}
 
-  Candidates(const Model& model, std::span<const WeightGroup> groups, SynapseType type)
-      : populations_(model.populations), groups_(populations_.size()) {
-    for (std::size_t at = 0; at < groups.size(); ++at) {
-      const WeightGroup& group = groups[at];
-      if (group.type != type) continue;
-      const Group candidate{at, group.sources, group.targets, odds_in(model, group)};
-      highest_odds_ = std::max(highest_odds_, candidate.odds.of_source);
-      const std::size_t last = find_population(populations_, group.sources.first + group.sources.size - 1);
-      for (std::size_t each = find_population(populations_, group.sources.first); each <= last; ++each)
-        groups_[each].push_back(candidate);
-    }
+/// The magnitudes between which a type's weights stay.
+struct Strengths {
+  explicit Strengths(const SynapseTypeSpec& type) {
+    const auto [low, high] = weight_range(type);
+    weakest = std::abs(std::clamp(0.0, low, high));
+    strongest = std::max(-low, high);
+    if (const IndividualParameter* own = find_individual(type, "Wmax")) own_wmax = own->position;
   }
 
-  /// Those that probe some of this source's synapses.
-  void list(SourceId source, std::vector<Group>& into) const {
-    into.clear();
-    const double lot = lot_of(source);
-    if (lot >= highest_odds_) return;
-    for (const Group& group : groups_[find_population(populations_, source)]) {
-      if (lot < group.odds.of_source && group.sources.contains(source)) into.push_back(group);
-    }
-  }
-
- private:
-  std::span<const Population> populations_;
-  std::vector<std::vector<Group>> groups_;
-  double highest_odds_ = 0;
+  double weakest;
+  double strongest;
+  std::optional<std::size_t> own_wmax;  ///< Its position, if a synapse may have its own.
 };
 
 void add_doubles(Bytes& total, ByteView part) {
@@ -83,32 +80,35 @@ void add_doubles(Bytes& total, ByteView part) {
 }  // namespace
 
 WeightProbes::WeightProbes(Network& network, Workers& workers)
-    : model_(network.model()), workers_(workers), groups_(weight_groups(model_)), probes_(workers.size()) {
+    : network_(network), workers_(workers), groups_(weight_groups(network.model())), probes_(workers.size()) {
+  const Model& model = network.model();
   const std::span<const SourceId> neurons = network.share().neurons();
-  const auto search = [&](Worker worker, SynapseType row_type, const Candidates& candidates) {
+  const auto search = [&](Worker worker, SynapseType row_type,
+                          std::span<const std::vector<Candidate>> by_source) {
     DeliveryBatch batch;
-    std::vector<Candidates::Group> groups;
     network.for_own_rows(worker, row_type, [&](const Row& row) {
-      candidates.list(row.source, groups);
-      if (groups.empty()) return;
-      double highest_odds = 0;
-      for (const auto& group : groups) highest_odds = std::max(highest_odds, group.odds.of_pair);
+      const std::vector<Candidate>& candidates = by_source[find_population(model.populations, row.source)];
+      if (candidates.empty()) return;
+      const std::uint64_t last_lot = std::ranges::max(candidates, {}, &Candidate::last_lot).last_lot;
       const RowSpike whole{row};
       network.unpack(worker, row_type, {&whole, 1}, batch);
       for (std::size_t i = 0; i < batch.size; ++i) {
         const SourceId target = neurons[batch.positions[i]];
-        const double lot = lot_of((std::uint64_t{target} + 1) << 32 | row.source);
-        if (lot >= highest_odds) continue;
-        for (const auto& group : groups) {
-          if (lot < group.odds.of_pair && group.targets.contains(target))
-            probes_[worker].push_back({&network.stores()[row_type].learned(row.first)[i], group.position});
+        const std::uint64_t lot = lot_of(row.source, target);
+        if (lot > last_lot) continue;
+        for (const Candidate each : candidates) {
+          const WeightGroup& group = groups_[each.group];
+          if (lot > each.last_lot || !group.sources.contains(row.source) || !group.targets.contains(target))
+            continue;
+          probes_[worker].push_back({row.first + i, &network.trace_of(row_type, row), batch.positions[i],
+                                     batch.delays[i], each.group, row_type});
         }
       }
     });
   };
-  for (std::size_t type = 0; type < model_.synapse_types.size(); ++type) {
+  for (std::size_t type = 0; type < model.synapse_types.size(); ++type) {
     if (std::ranges::count(groups_, type, &WeightGroup::type) == 0) continue;
-    const Candidates candidates(model_, groups_, type);
+    const auto candidates = candidates_of(model, groups_, type);
     workers.run([&](Worker worker) {
       for (const SynapseType whole : network.row_types().all_of(type)) {
         for (const SynapseType part : network.row_types().with_pooled_part(whole))
@@ -119,14 +119,14 @@ WeightProbes::WeightProbes(Network& network, Workers& workers)
 }
 
 template <class Terms>
-std::vector<double> WeightProbes::sum_up(Communicator& communicator, const Terms& terms) const {
+std::vector<double> WeightProbes::sum_up(Communicator& communicator, const Terms& terms) {
   std::vector<std::vector<double>> sums(workers_.size());
   workers_.run([&](Worker worker) {
     std::vector<double> own(2 * groups_.size());
     for (const Probe& probe : probes_[worker]) {
-      const auto [first, second] = terms(probe.group, probe.weight->value);
-      own[2 * probe.group] += first;
-      own[2 * probe.group + 1] += second;
+      const auto [first, second] = terms(probe);
+      own[2 * std::size_t{probe.group}] += first;
+      own[2 * std::size_t{probe.group} + 1] += second;
     }
     sums[worker] = std::move(own);
   });
@@ -138,29 +138,47 @@ std::vector<double> WeightProbes::sum_up(Communicator& communicator, const Terms
   return ByteReader(all).array<double>();
 }
 
-std::vector<WeightSigns> WeightProbes::read(Communicator& communicator, Step step) const {
+std::vector<WeightSigns> WeightProbes::read(Communicator& communicator, const SpikeHistory* history,
+                                            Step step) {
   if (groups_.empty()) return {};
-  const std::vector<double> moments =
-      sum_up(communicator, [](std::size_t /*group*/, double weight) { return std::pair(1.0, weight); });
-  const auto per_probe = [&](std::size_t group, double sum) {
-    return moments[2 * group] > 0 ? sum / moments[2 * group] : std::numeric_limits<double>::quiet_NaN();
-  };
-  std::vector<std::pair<double, double>> limits;
-  for (std::size_t group = 0; group < groups_.size(); ++group) {
-    const double wmax =
-        bound_of(widest(model_.synapse_types[groups_[group].type].in_step(step))).value_or(infinity);
-    limits.emplace_back(WeightSigns::near_zero * std::abs(per_probe(group, moments[2 * group + 1])),
-                        WeightSigns::near_wmax * std::abs(wmax));
+  std::vector<std::optional<CatchingUp>> modulated;
+  std::vector<Strengths> strengths;
+  for (const WeightGroup& group : groups_) {
+    modulated.push_back(catching_up_of(network_, *history, group.type));
+    strengths.emplace_back(network_.model().synapse_types[group.type].in_step(step));
   }
-  const std::vector<double> at_bounds = sum_up(communicator, [&](std::size_t group, double weight) {
-    const bool is_low = std::abs(weight) <= limits[group].first;
-    return std::pair(is_low ? 1.0 : 0.0, !is_low && std::abs(weight) >= limits[group].second ? 1.0 : 0.0);
+  const auto weight_of = [&](const Probe& probe) {
+    WeightInRecord& stored = network_.stores()[probe.row_type].learned(probe.slot)[0];
+    const std::optional<CatchingUp>& rule = modulated[probe.group];
+    return rule ? rule->present_weight({*probe.source, probe.target, probe.delay}, learned_at(stored))
+                : stored.value;
+  };
+  const auto strongest_of = [&](const Probe& probe) {
+    const Strengths& common = strengths[probe.group];
+    if (!common.own_wmax) return common.strongest;
+    const OwnValues& own = network_.stores()[probe.row_type].individual().values.at(*common.own_wmax);
+    return own.has(probe.slot) ? std::abs(own.at(probe.slot)) : common.strongest;
+  };
+
+  const std::vector<double> moments =
+      sum_up(communicator, [&](const Probe& probe) { return std::pair(1.0, weight_of(probe)); });
+  const auto per_probe = [&](std::size_t group, std::span<const double> sums, std::size_t which) {
+    return moments[2 * group] > 0 ? sums[2 * group + which] / moments[2 * group]
+                                  : std::numeric_limits<double>::quiet_NaN();
+  };
+  const std::vector<double> at_bounds = sum_up(communicator, [&](const Probe& probe) {
+    const double weakest = strengths[probe.group].weakest;
+    const double above = std::abs(weight_of(probe)) - weakest;
+    const double mean_above = std::max(0.0, std::abs(per_probe(probe.group, moments, 1)) - weakest);
+    const bool is_weak = above <= WeightSigns::near_zero * mean_above;
+    const bool is_strong = !is_weak && above >= WeightSigns::near_wmax * (strongest_of(probe) - weakest);
+    return std::pair(is_weak ? 1.0 : 0.0, is_strong ? 1.0 : 0.0);
   });
   std::vector<WeightSigns> signs;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
-    signs.push_back({static_cast<float>(per_probe(group, moments[2 * group + 1])),
-                     static_cast<float>(per_probe(group, at_bounds[2 * group])),
-                     static_cast<float>(per_probe(group, at_bounds[2 * group + 1]))});
+    signs.push_back({static_cast<float>(per_probe(group, moments, 1)),
+                     static_cast<float>(per_probe(group, at_bounds, 0)),
+                     static_cast<float>(per_probe(group, at_bounds, 1))});
   }
   return signs;
 }

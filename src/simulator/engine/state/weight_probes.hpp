@@ -6,25 +6,31 @@
 
 namespace spikemux::sim {
 
+class SpikeHistory;
+
 class WeightProbes {
  public:
-  /// Reads the rows of a few sources. Keeps both references.
+  /// Reads all learning rows. Keeps both references.
   WeightProbes(Network& network, Workers& workers);
 
-  /// Collective. No delivery may be under way.
-  std::vector<WeightSigns> read(Communicator& communicator, Step step) const;
+  /// Collective. No delivery may be under way. `history` is null only if nothing learns.
+  std::vector<WeightSigns> read(Communicator& communicator, const SpikeHistory* history, Step step);
 
  private:
   struct Probe {
-    const WeightInRecord* weight;
-    std::size_t group;
+    Slot slot;
+    const SourceTrace* source;
+    std::uint32_t target;  ///< A position.
+    Step delay;
+    std::uint32_t group;
+    SynapseType row_type;
   };
 
-  /// Collective. Two sums for each group, of what `terms` makes of its weights.
+  /// Collective. Two sums for each group, of what `terms` makes of its probes.
   template <class Terms>
-  std::vector<double> sum_up(Communicator& communicator, const Terms& terms) const;
+  std::vector<double> sum_up(Communicator& communicator, const Terms& terms);
 
-  const Model& model_;
+  Network& network_;
   Workers& workers_;
   std::vector<WeightGroup> groups_;
   std::vector<std::vector<Probe>> probes_;  // by worker

@@ -1,4 +1,5 @@
 #include "simulator/engine/state/weights.hpp"
+#include "simulator/engine/state/own_wmax.hpp"
 
 #include <algorithm>
 
@@ -196,6 +197,7 @@ class WeightReader::Impl {
   struct Portion {
     std::span<const SourceId> targets;
     ConnectionLists lists;
+    std::vector<std::vector<double>> own_wmax;  ///< Like those. Empty unless the type's Wmax is individual.
   };
   using Take = std::function<void(Worker, const Portion&)>;
 
@@ -221,6 +223,7 @@ class WeightReader::Impl {
   void read(Worker most_workers, const Take& at_once, const Take& in_order) {
     const auto workers =
         make_thread_pool(std::min<std::size_t>(most_workers, targets_.size() / targets_at_once + 1));
+    own_wmax_.emplace(model_, choice_.type);
     for (const std::span<const SourceId> targets : passes()) {
       is_target_.assign(is_target_.size(), false);
       for (const SourceId target : targets) is_target_[target] = true;
@@ -267,7 +270,7 @@ class WeightReader::Impl {
     if (stored_) stored_->aim_at(is_target);
     // A stored weight is found by its place among all of the target's.
     const Wiring wiring(apart_ ? *apart_ : model_, is_target, [&](SynapseType each) {
-      return each == choice_.type || (stored_ && each == left_out_type());
+      return each == choice_.type || ((stored_ || own_wmax_->any()) && each == left_out_type());
     });
     std::vector<Portion> portions(workers.size());
     bool is_first = true;
@@ -277,7 +280,7 @@ class WeightReader::Impl {
         rest = rest.subspan(portion.targets.size());
       }
       workers.run([&](Worker worker) {
-        draw_chosen(wiring, portions[worker].targets, portions[worker].lists);
+        draw_chosen(wiring, portions[worker]);
         at_once(worker, portions[worker]);
       });
       if (std::exchange(is_first, false)) options_.after_opening();
@@ -285,7 +288,9 @@ class WeightReader::Impl {
     } while (!rest.empty());
   }
 
-  void draw_chosen(const Wiring& wiring, std::span<const SourceId> targets, ConnectionLists& lists) const {
+  void draw_chosen(const Wiring& wiring, Portion& portion) {
+    auto& [targets, lists, own_wmax] = portion;
+    own_wmax.clear();
     lists = connections_by_source(wiring, targets);
     if (targets.empty()) return;
     const std::size_t marked = apart_ || !choice_.sources.empty() ? lists.size() : 0;
@@ -297,12 +302,18 @@ class WeightReader::Impl {
       }
     }
     if (stored_) stored_->fill(targets, lists, marks);
+    for (std::size_t nth = 0; own_wmax_->any() && nth < lists.size(); ++nth)
+      own_wmax.push_back(own_wmax_->of(targets[nth], lists[nth]));
     for (std::size_t nth = 0; nth < marked; ++nth) {
-      std::size_t kept = 0;
-      for (std::size_t i = 0; i < lists[nth].size(); ++i) {
-        if (marks[nth][i]) lists[nth][kept++] = lists[nth][i];
-      }
-      lists[nth].resize(kept);
+      const auto keep_marked = [&](auto& list) {
+        std::size_t kept = 0;
+        for (std::size_t i = 0; i < list.size(); ++i) {
+          if (marks[nth][i]) list[kept++] = list[i];
+        }
+        list.resize(kept);
+      };
+      keep_marked(lists[nth]);
+      if (!own_wmax.empty()) keep_marked(own_wmax[nth]);
     }
   }
 
@@ -313,6 +324,7 @@ class WeightReader::Impl {
   std::vector<bool> is_target_;  // of a chosen projection, and later of the present pass
   std::vector<SourceId> targets_;
   std::optional<StoredWeights> stored_;
+  std::optional<OwnWmax> own_wmax_;  // of the present read
 };
 
 WeightReader::WeightReader(const Model& model, Disk& disk, const Path& folder, WeightChoice choice,
@@ -341,8 +353,10 @@ void WeightReader::scan(Worker workers, const WeightTerm& add,
                         const std::function<void(Worker)>& end_portion) {
   const auto add_all = [&](Worker worker, const Impl::Portion& portion) {
     for (std::size_t nth = 0; nth < portion.targets.size(); ++nth) {
-      for (const Connection& each : portion.lists[nth])
-        add(worker, each.source, portion.targets[nth], each.weight);
+      for (std::size_t i = 0; const Connection& each : portion.lists[nth]) {
+        add(worker, each.source, portion.targets[nth], each.weight,
+            portion.own_wmax.empty() ? NAN : portion.own_wmax[nth][i++]);
+      }
     }
   };
   impl_->read(workers, add_all,

@@ -7,6 +7,7 @@
 #include "simulator/model/values/names.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/weights/summaries.hpp"
+#include "simulator/synapses/individual.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -49,7 +50,9 @@ Range range_of_weights(const WeightScan& scan, Worker workers) {
   };
   scan(
       workers,
-      [&](Worker worker, SourceId, SourceId, double weight) { widen(ranges[worker], weight, weight); },
+      [&](Worker worker, SourceId, SourceId, double weight, double) {
+        widen(ranges[worker], weight, weight);
+      },
       [](Worker) {});
   Range all;
   for (const Range& range : ranges) widen(all, range.low, range.high);
@@ -86,16 +89,19 @@ class Bins {
   std::vector<double> edges_;
 };
 
-/// By row, and then by bound.
-std::vector<std::uint64_t> count_weights(const Bins& bins, std::span<const double> bounds,
+/// By row, and then by bound. `type_wmax` is NaN unless synapses may have their own in its place.
+std::vector<std::uint64_t> count_weights(const Bins& bins, std::span<const double> bounds, double type_wmax,
                                          const WeightScan& scan, Worker workers) {
   constexpr std::size_t gap = 16;  // so that no two workers write to one cache line
   const std::size_t rows = bins.edges().size() + 1, size = rows + bounds.size();
   std::vector<std::uint64_t> counts(workers * (size + gap));
-  const auto add = [&](Worker worker, SourceId, SourceId, double weight) {
+  const auto add = [&](Worker worker, SourceId, SourceId, double weight, double own_wmax) {
     std::uint64_t* own = &counts[worker * (size + gap)];
     ++own[bins.row_of(weight)];
-    for (std::size_t i = 0; i < bounds.size(); ++i) own[rows + i] += weight == bounds[i] ? 1 : 0;
+    for (std::size_t i = 0; i < bounds.size(); ++i) {
+      const bool is_wmax = bounds[i] != 0 && !std::isnan(type_wmax);
+      own[rows + i] += weight == (!is_wmax ? bounds[i] : std::isnan(own_wmax) ? type_wmax : own_wmax) ? 1 : 0;
+    }
   };
   scan(workers, add, [](Worker) {});
   for (std::size_t i = size + gap; i < counts.size(); ++i) counts[i % (size + gap)] += counts[i];
@@ -105,19 +111,23 @@ std::vector<std::uint64_t> count_weights(const Bins& bins, std::span<const doubl
 
 }  // namespace
 
-void export_weight_histogram(const SynapseTypeSpec& type, const WeightSummary& request,
-                             const WeightScan& scan, const std::filesystem::path& output) {
+void export_weight_histogram(const std::function<SynapseTypeSpec()>& type_as_saved,
+                             const WeightSummary& request, const WeightScan& scan,
+                             const std::filesystem::path& output) {
   const std::uint32_t size = request.bins.value_or(0);
   if (size < 1 || size > most_bins)
     throw InputError(fmt::format("--histogram takes 1 to {} bins, not {}", most_bins, size));
   const auto workers = affordable_threads();
-  const std::vector<double> bounds = bounds_of_rule(type);
   OutputStream out(output);
-  const Bins bins(request.range        ? range_in(*request.range)
+  const Range asked = request.range ? range_in(*request.range) : Range();
+  const SynapseTypeSpec type = type_as_saved();
+  const std::vector<double> bounds = bounds_of_rule(type);
+  const Bins bins(request.range        ? asked
                   : bounds.size() == 2 ? Range{bounds[0], bounds[1]}
                                        : range_of_weights(scan, workers),
                   size);
-  const std::vector<std::uint64_t> counts = count_weights(bins, bounds, scan, workers);
+  const double type_wmax = find_individual(type, "Wmax") != nullptr ? bound_of(type).value_or(NAN) : NAN;
+  const std::vector<std::uint64_t> counts = count_weights(bins, bounds, type_wmax, scan, workers);
   const std::uint64_t total = std::reduce(counts.begin(), counts.begin() + size + 2);
   auto count = counts.begin();
   const auto write = [&](std::string_view kind, double low, double high) {

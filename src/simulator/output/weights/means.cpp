@@ -106,7 +106,7 @@ void export_weight_means(const Model& model, std::span<const std::string> groups
   std::map<Pair, Moments> table;
   scan(
       static_cast<Worker>(tallies.size()),
-      [&](Worker worker, SourceId source, SourceId target, double weight) {
+      [&](Worker worker, SourceId source, SourceId target, double weight, double /*own_wmax*/) {
         tallies[worker].add(source, target, weight);
       },
       [&](Worker worker) { tallies[worker].move_into(table); });

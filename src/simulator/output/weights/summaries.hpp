@@ -15,8 +15,10 @@ struct WeightSummary {
 };
 
 /// With NumPy's bins. It scans twice if neither the request nor the type's bounds give their range.
-void export_weight_histogram(const SynapseTypeSpec& type, const WeightSummary& request,
-                             const WeightScan& scan, const std::filesystem::path& output);
+/// It asks for the type only once it has checked the request.
+void export_weight_histogram(const std::function<SynapseTypeSpec()>& type_as_saved,
+                             const WeightSummary& request, const WeightScan& scan,
+                             const std::filesystem::path& output);
 
 /// A row for each pair of groups that has a synapse. The neurons that are in none of `groups` count as their
 /// population.
