@@ -53,7 +53,7 @@ void time_replay(const Shape& shape) {
   const Modulations modulations(model);
   const SourceTrace trace;
   SpikeHistory history(model, ids);
-  ReplayTargets targets(model, ids, history, 1);
+  ReplayTargets targets(model, ids, ids, history, 1);
   targets.begin(part.steps(), steps);
   targets.take(0, part);
   targets.tabulate_decays();

@@ -15,4 +15,14 @@
 
 What still goes by the whole network is two bits for each neuron. A process whose sources are scattered over all ids also has a pointer for each neuron while it replays.
 
+| Neurons | Plastic types | Processes | `plan`, MB | Run | `resume` |
+| ---: | --- | ---: | ---: | ---: | ---: |
+| 100,000 | 32 `tsodyks2_synapse`, with 0.10.0 | 4 | 49 | 54 | 247 |
+| 100,000 | The same, now | 4 | 27 | 33 | 34 |
+| 1M | 32 `tsodyks2_synapse` | 64 | 23 | 31 | 35 |
+| 1M | 32 `stdp_synapse`, replayed | 64 | 40 | 46 | 50 |
+| 1M | 2 `stdp_synapse`, replayed | 16 | 110 | 108 | 119 |
+
+A replay still has tables for the process's own neurons, which `plan` leaves out. That is [bug 2721](2721-the-plan-leaves-out-a-replays-tables.md).
+
 **Test.** `test_a_resume_takes_no_memory_for_the_traces_of_other_processes` in `tests/cli/planning/test_growth.py`, and `LogGatherer.GivesAProcessOnlyTheSpikesThatItKeeps`.

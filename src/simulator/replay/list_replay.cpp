@@ -1,5 +1,7 @@
 #include "simulator/replay/list_replay.hpp"
 
+#include <numeric>
+
 #include "simulator/dynamics/learning/needed_spikes.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/slices.hpp"
@@ -8,7 +10,9 @@
 namespace spikemux::sim {
 
 void ListReplay::run_stage(const Past& past, const SpikeTrains& trains) {
-  ReplayTargets targets(model_, targets_, history_, 1);
+  std::vector<std::uint32_t> positions(targets_.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  ReplayTargets targets(model_, targets_, positions, history_, 1);
   const bool has_rounds = RoundFactors::count(model_, past.base_step, past.step) > 0;
   for (std::uint32_t nth = 0; has_rounds && nth < targets_.size(); ++nth) {
     if (lists_[nth].empty()) continue;
@@ -43,6 +47,7 @@ void ListReplay::forget_spikes(Slices slices, Step undelivered) {
 
 void ListReplay::replay_part(Slices slices, const PartSpikes& spikes, const ReplayTargets& targets) {
   RowReplayer replayer(model_, modulations_, targets, spikes);
+  const bool changes_all = replayer.changes_all(type_);
   // All targets take a window of sources in turn, so that the replayer works out a source's spikes only once.
   std::vector<std::size_t> done(lists_.size());
   constexpr SourceId none = ~SourceId{0};
@@ -52,11 +57,13 @@ void ListReplay::replay_part(Slices slices, const PartSpikes& spikes, const Repl
       std::size_t& i = done[nth];
       for (; i < list.size() && list[i].source < std::uint64_t{first} + replay_window; ++i) {
         ListedSynapse& each = list[i];
-        if (!is_in(slices, each.source)) continue;
+        if ((each.quiet_until >= spikes.steps().last && !changes_all) || !is_in(slices, each.source))
+          continue;
         const LearningRow row = {type_,          each.source, {&nth, 1}, {&each.delay, 1},
                                  {each.learned}, &each.trace};
         replayer.add(row);
         each.trace = replayer.trace_after(row);
+        if (!changes_all) each.quiet_until = replayer.quiet_until(row);
       }
       if (i < list.size()) next = std::min(next, list[i].source);
     }

@@ -16,6 +16,7 @@ struct ListedSynapse {
   Step delay = 0;
   Learned* learned = nullptr;
   SourceTrace trace;
+  Step quiet_until = 0;  ///< Its source has no further spike up to that step.
 };
 
 class ListReplay {

@@ -25,6 +25,15 @@ void PartSpikes::begin_at(Step first) {
   steps_ = {first, static_cast<Step>(last)};
 }
 
+Step PartSpikes::quiet_until(SourceId source, std::vector<Step>& scratch) const {
+  constexpr std::uint64_t parts_ahead = 32;
+  const auto last = static_cast<Step>(
+      std::min<std::uint64_t>(trains_.steps().last, steps_.last + parts_ahead * steps_.steps()));
+  if (last == steps_.last) return last;
+  trains_.read(source, {steps_.last + 1, last}, scratch);
+  return scratch.empty() ? last : scratch.front() - 1;
+}
+
 void PartSpikes::extend(const Model& model, SynapseType type, Modulation& modulation) const {
   const SynapseTypeSpec& spec = model.synapse_types[type];
   if (modulation.last() + 1 != steps_.first) throw FormatError("a modulator is stored for another step");

@@ -23,6 +23,8 @@ class PartSpikes {
   void read(SourceId source, std::vector<Step>& steps) const { trains_.read(source, steps_, steps); }
   /// If not, the source has no spike in this part.
   bool may_fire(SourceId source) const { return trains_.has_any(source); }
+  /// The source has no spike after this part and up to that step. It looks only some parts ahead.
+  Step quiet_until(SourceId source, std::vector<Step>& scratch) const;
 
   /// Before the part is replayed: adds its steps to the modulation of that type of the model.
   void extend(const Model& model, SynapseType type, Modulation& modulation) const;

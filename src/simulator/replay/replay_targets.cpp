@@ -5,10 +5,12 @@
 
 namespace spikemux::sim {
 
-ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons, SpikeHistory& history,
+ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons,
+                             std::span<const std::uint32_t> positions, SpikeHistory& history,
                              std::size_t groups)
     : model_(model),
       neurons_(neurons),
+      positions_(positions),
       factors_(model, neurons.size()),
       types_(model.synapse_types.size()),
       rounds_(types_.size()),
@@ -41,11 +43,12 @@ double ReplayTargets::trace_at(std::uint32_t position, const Gap* gap, double no
 }
 
 void ReplayTargets::take(std::size_t group, const PartSpikes& spikes, const NeededSpikes* only) {
-  const auto first = static_cast<std::uint32_t>(neurons_.size() * group / gaps_.size());
-  const auto end = static_cast<std::uint32_t>(neurons_.size() * (group + 1) / gaps_.size());
+  const std::size_t first = positions_.size() * group / gaps_.size();
+  const std::span positions =
+      positions_.subspan(first, positions_.size() * (group + 1) / gaps_.size() - first);
   std::vector<Step> steps;
   std::size_t size = 0;
-  for (std::uint32_t position = first; position < end; ++position) {
+  for (const std::uint32_t position : positions) {
     spikes.read(neurons_[position], steps);
     size += (only != nullptr ? only->count(position) : history_.impl().past[position].steps.size()) +
             steps.size() + 2;
@@ -58,7 +61,7 @@ void ReplayTargets::take(std::size_t group, const PartSpikes& spikes, const Need
   }
   Gap* next = gaps_[group].data();
 
-  for (std::uint32_t position = first; position < end; ++position) {
+  for (const std::uint32_t position : positions) {
     const PastSpikes& past = history_.impl().past[position];
     const auto add_spike = [&](std::size_t nth) {
       // No synapse asks for the traces that the history has forgotten.

@@ -35,9 +35,10 @@ class ReplayTargets {
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
   };
 
-  /// Keeps the first three. The history is of those neurons, and gets the spikes that are taken.
-  ReplayTargets(const Model& model, std::span<const SourceId> neurons, SpikeHistory& history,
-                std::size_t groups);
+  /// Keeps all but the last. The history is of those neurons, and gets the spikes that are taken. Only the
+  /// neurons at these `positions` are targets.
+  ReplayTargets(const Model& model, std::span<const SourceId> neurons,
+                std::span<const std::uint32_t> positions, SpikeHistory& history, std::size_t groups);
 
   /// Takes a neuron's item of `past.step`, if it has learning synapses and the model has_normalization().
   void load_factors(std::uint32_t position, const Past& past, ByteView item);
@@ -75,6 +76,7 @@ class ReplayTargets {
  private:
   const Model& model_;
   std::span<const SourceId> neurons_;
+  std::span<const std::uint32_t> positions_;
   RoundFactors factors_;
   std::vector<SynapseTypeSpec> types_;
   std::vector<ReplayedRounds> rounds_;  // by type

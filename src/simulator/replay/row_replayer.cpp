@@ -38,7 +38,13 @@ void RowReplayer::add(const LearningRow& row) {
 
 const SourceTrace& RowReplayer::trace_after(const LearningRow& row) const {
   return model_.synapse_types[row.type].transmitter ? modulated_.at(row.type).trace_after()
-                                                    : traces_after_[row.source % replay_window];
+                                                    : afterwards_[row.source % replay_window].trace;
+}
+
+Step RowReplayer::quiet_until(const LearningRow& row) {
+  Step& step = afterwards_[row.source % replay_window].quiet_until;
+  if (step == 0) step = spikes_.quiet_until(row.source, steps_);
+  return step;
 }
 
 void RowReplayer::admit_waiting() {
@@ -63,7 +69,7 @@ RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
     lanes_.fallen_distance = std::max(std::min(usual_source_gaps, 2 * lanes_.fallen_distance + 512), gaps);
     source_gaps_.resize(lanes_.fallen_distance * (declared_ ? 2 : 1));
   }
-  SourceTrace& trace = traces_after_[source % replay_window] = *row.trace;
+  SourceTrace& trace = (afterwards_[source % replay_window] = {*row.trace}).trace;
   const auto first_gap = static_cast<std::uint32_t>(used_gaps_ + 1);
   if (!steps_.empty()) {
     source_gaps_[used_gaps_++] = {static_cast<double>(trace.last_step)};

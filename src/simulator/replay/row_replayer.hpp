@@ -19,14 +19,16 @@ class RowReplayer {
               const PartSpikes& spikes)
       : model_(model), modulations_(modulations), targets_(targets), spikes_(spikes) {}
 
-  /// If not, the source's rows of that type need not be added.
-  bool may_change(SynapseType type, SourceId source) const {
-    return spikes_.may_fire(source) || targets_.rounds(type).any() || model_.synapse_types[type].transmitter;
+  /// Whether even the type's rows whose sources do not fire must be added.
+  bool changes_all(SynapseType type) const {
+    return targets_.rounds(type).any() || model_.synapse_types[type].transmitter;
   }
   /// Changes the row's weights, by the next finish() at the latest.
   void add(const LearningRow& row);
   /// For the row that was added last: its trace after the part's spikes.
   const SourceTrace& trace_after(const LearningRow& row) const;
+  /// Likewise, unless changes_all(): see PartSpikes::quiet_until().
+  Step quiet_until(const LearningRow& row);
   void finish();
 
  private:
@@ -34,6 +36,12 @@ class RowReplayer {
   struct KnownSource {
     SourceId source = ~SourceId{0};
     std::uint32_t first_gap = 0;  ///< 0 if it has none.
+  };
+
+  /// What follows the part, for such a source.
+  struct Afterwards {
+    SourceTrace trace;
+    Step quiet_until = 0;  ///< 0 until it is asked for.
   };
 
   KnownSource know(const LearningRow& row);
@@ -58,7 +66,7 @@ class RowReplayer {
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits. See Lanes::fallen_distance.
   std::size_t used_gaps_ = 0;
   std::vector<KnownSource> known_ = std::vector<KnownSource>(replay_window);
-  std::vector<SourceTrace> traces_after_ = std::vector<SourceTrace>(replay_window);  // like those
+  std::vector<Afterwards> afterwards_ = std::vector<Afterwards>(replay_window);  // like those
   std::vector<Step> steps_;
   std::vector<double> decays_;
   TraceBatch batch_{model_.step_ms};

@@ -117,6 +117,12 @@ bool acts_on(const Model& model, SourceId source, Slices needed) {
          std::ranges::count(model.synapse_types, source, &SynapseTypeSpec::transmitter) > 0;
 }
 
+WeightReplay::Stages::Stages(const Model& of_steps, const Network& network, SpikeHistory& of_engine)
+    : model(of_steps),
+      history(&model == &network.model() ? of_engine : of_origin.emplace(model, network.share().neurons())),
+      trim(model),
+      modulations(model) {}
+
 void WeightReplay::run_stage(Communicator& communicator, const Past& past, SpikeHistory& history,
                              bool are_first) {
   step_ = past.step;
@@ -129,7 +135,7 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
   } else if (!are_first || &model != &network_.model()) {
     draw_first_weights(model, network_, workers_);
   }
-  ReplayTargets targets(model, network_.share().neurons(), stages.history, workers_.size());
+  ReplayTargets targets(model, network_.share().neurons(), targets_, stages.history, workers_.size());
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
     load_factors(network_, workers_, past, targets);
   Shortcuts& shortcuts = stages.shortcuts;
@@ -145,21 +151,21 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
     shortcuts.arrive_at(trains->steps().last, network_, workers_, stages.list_room);
   }
   if (!is_last) return;
-  for_each_position(network_, workers_, [&](std::uint32_t position) {
-    if (network_.keeps_spikes(position)) history.swap_spikes(position, stages.history);
-  });
+  if (stages.of_origin)
+    for_each_position(network_, workers_,
+                      [&](std::uint32_t position) { history.swap_spikes(position, stages.history); });
   stages_.reset();
 }
 
 void WeightReplay::begin(const Model& model, SpikeHistory& history) {
   stages_.reset();
   for_each_position(network_, workers_, [&](std::uint32_t position) { history.clear(position); });
-  stages_.emplace(model, network_.share().neurons());
+  stages_.emplace(model, network_, history);
   traces_.reset_rows(model, workers_);
-  if (is_heard_.empty()) find_heard_sources();
+  if (is_heard_.empty()) find_targets_and_sources();
 }
 
-void WeightReplay::find_heard_sources() {
+void WeightReplay::find_targets_and_sources() {
   const auto neurons = static_cast<SourceId>(network_.model().neurons());
   is_heard_.resize(neurons);
   for (SynapseType type = 0; type < network_.stores().size(); ++type) {
@@ -173,7 +179,9 @@ void WeightReplay::find_heard_sources() {
       network_.exchange().for_each_row(worker, type, [&](const Row& row) { is_heard_[row.source] = true; });
   }
   for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
-    if (network_.keeps_spikes(position)) is_heard_[network_.share().neurons()[position]] = true;
+    if (!network_.keeps_spikes(position)) continue;
+    targets_.push_back(position);
+    is_heard_[network_.share().neurons()[position]] = true;
   }
   for (const SynapseTypeSpec& type : network_.model().synapse_types) {
     if (type.transmitter) is_heard_[*type.transmitter] = true;
@@ -231,7 +239,7 @@ void WeightReplay::replay_part(const Past& past, const PartSpikes& spikes, Learn
     rows.pass(
         worker, [&](const LearningRow& row) { stages.shortcuts.add_rest(row, replayer); },
         [&](SynapseType type, const Row& row, const SourceTrace& /*trace*/) {
-          return row.count < long_row || replayer.may_change(type, row.source);
+          return row.count < long_row || spikes.may_fire(row.source) || replayer.changes_all(type);
         });
     replayer.finish();
   });

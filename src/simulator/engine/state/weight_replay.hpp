@@ -37,11 +37,12 @@ class WeightReplay {
   /// What lasts from the first stage to the last. All have one model, since a branch begins with a whole
   /// checkpoint.
   struct Stages {
-    Stages(const Model& of_steps, std::span<const SourceId> neurons)
-        : model(of_steps), history(model, neurons), trim(model), modulations(model) {}
+    /// `of_engine` is for the network's model.
+    Stages(const Model& of_steps, const Network& network, SpikeHistory& of_engine);
 
     const Model& model;
-    SpikeHistory history;
+    std::optional<SpikeHistory> of_origin;  // if the steps are the origin's, whose traces may fall otherwise
+    SpikeHistory& history;
     HistoryTrim trim;
     Modulations modulations;
     Shortcuts shortcuts;
@@ -49,7 +50,7 @@ class WeightReplay {
   };
 
   void begin(const Model& model, SpikeHistory& history);
-  void find_heard_sources();
+  void find_targets_and_sources();
   /// Collective.
   void load_base(Communicator& communicator, const Past& past);
   void replay_part(const Past& past, const PartSpikes& spikes, LearningRows& rows, ReplayTargets& targets);
@@ -60,7 +61,9 @@ class WeightReplay {
   SourceTraces& traces_;
   Step step_ = 0;  // of the last stage
   std::optional<Stages> stages_;
-  std::vector<bool> is_heard_;  // by source, from the first replay on
+  // Both from the first replay on.
+  std::vector<std::uint32_t> targets_;  // the positions that keep their spikes
+  std::vector<bool> is_heard_;          // by source
 };
 
 /// This process's term of the sum of weight_digest() over all learning synapses.
