@@ -10,6 +10,7 @@ from commands import ends
 from gates import Gates, needs_gates
 from lab import MODEL, is_gone, until
 from origins import branch, warm_up
+from witnesses import lose_records
 
 
 @pytest.mark.parametrize("fate", ["removed", "extended"])
@@ -105,6 +106,9 @@ def test_a_branch_asks_for_a_step_that_only_a_lost_disk_may_have_marked(lab, mon
     saved, earlier = crash_between_the_marks(cluster, Gates(lab, monkeypatch))
     end = lab.soon("warm0")
     shutil.rmtree(lab.path / "warm0")
+    lab.call("branch", "warm1", "--hosts", "localhost", *end, "--out", "told")
+    assert first_step_of(lab, "told") == saved
+    lose_records(lab.path)  # or the witness would tell
     refused = [branch(cluster, each, f"warm{each}", *end) for each in cluster.all]
     assert ends(refused) == [2, 2]
     assert all(f"--from-step {earlier} or --from-step {saved}" in each.log for each in refused)

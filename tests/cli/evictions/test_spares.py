@@ -9,7 +9,7 @@ from cluster import Cluster, as_printed, kill_all, with_shorter_list
 from commands import ends
 from evicting import EVICT, WAITS, begin_with_spares
 from gates import Gates, needs_gates
-from lab import ENDLESS, until
+from lab import ENDLESS, MODEL, until
 from witnesses import (
     LOST_STEPS,
     MISSING_DISKS,
@@ -230,3 +230,10 @@ def test_useless_spares_are_refused(lab, options, reason):
     cluster = Cluster(lab, 3)
     runs = [cluster.run(each, "--spares", *options) for each in cluster.all]
     assert ends(runs) == [2] * 3 and reason in runs[0].log
+
+
+def test_gathering_the_folder_of_a_spare_that_never_got_the_model_is_no_error(lab):
+    cluster = Cluster(lab, 2)
+    assert cluster.resume(1, "--timeout", 1).end() == 3
+    lab.call("run", MODEL, "--out", "run", "--duration", 20)
+    assert "disk1 has not taken part" in lab.call("gather", "run", "disk1").stderr

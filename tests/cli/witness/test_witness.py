@@ -1,5 +1,6 @@
 """A run on several disks notes its saves outside its machines, and never goes behind that unasked."""
 
+import contextlib
 import os
 import shlex
 import shutil
@@ -436,3 +437,25 @@ def test_a_branch_from_old_disks_needs_the_users_word(lab):
     lose_records(lab.path)
     assert "may have been saved further" in lab.call(*words, "told").stderr
     assert lab.report("asked")["first_step"] == lab.report("told")["first_step"] == 500
+
+
+@needs_gates
+@pytest.mark.parametrize("is_named", [False, True])
+def test_the_witness_tells_a_branch_whether_a_crashed_save_counts(lab, monkeypatch, is_named):
+    cluster, gates = Cluster(lab, 2).run_until(30, "--checkpoint-every", 30), Gates(lab, monkeypatch)
+    with contextlib.ExitStack() as held:
+        with gates.closed("sync", "checkpoints/step0000000600") as is_saving:
+            runs = resume_all(cluster, *ENDLESS)
+            is_saving()
+            call, part = ("write", "record/saved600-") if is_named else ("write", "spikemux-witness-")
+            is_reached = held.enter_context(gates.closed(call, part))
+        is_reached()
+        if not is_named:
+            when_witness_is_away(runs[0])  # and not only in a renewal
+            until(lambda: len([*lab.path.glob("*/checkpoints/step0000000600*/*.state")]) == 4, "all parts")
+        kill_all(runs)
+    branches = [
+        cluster.start(each, "branch", folder, "--out", f"{folder}-branch", "--duration", 70)
+        for each, folder in enumerate(cluster.folders)
+    ]
+    assert ends(branches) == [0, 0] and lab.report("run-branch")["first_step"] == (600 if is_named else 300)

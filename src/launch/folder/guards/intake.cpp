@@ -168,7 +168,10 @@ std::optional<OtherFolder> checked_other(const Path& folder, std::uint64_t run, 
   if (manifest && manifest->run == 0 && !has_stored_files(other)) return {};
   if (is_in_use(other)) refuse("is in use; stop its run before you gather from it");
   if (manifest && manifest->run != run) refuse("holds another run");
-  if (!manifest && !has_stored_files(other)) refuse("holds no run");
+  if (!manifest && !has_stored_files(other)) {
+    if (is_a_folder(other / "status")) return {};  // The run has ended before this spare had the model.
+    refuse("holds no run");
+  }
   if (!manifest && !model_of_files(*make_system_disk(), folder))
     refuse("has no intact run.json, so only a folder with saved steps can tell whether it is of this run");
   return OtherFolder{other, std::move(manifest)};

@@ -293,7 +293,14 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   if (members == 1) open_checkpoint(*disk, folder_);
   origin_ = origin_in(*disk, folder_);
   origin_->folder = absolute(folder_);
-  const Step doubtful = std::exchange(origin_->doubtful_step, 0);
+  Step doubtful = std::exchange(origin_->doubtful_step, 0);
+  // A step is named only once it is durable, and reported only after that. A script may take one back.
+  if (doubtful != 0 && witnessed != 0 && !manifest_.has_changes() &&
+      (witnessed == doubtful || witnessed == origin_->step)) {
+    if (members == 1) open_checkpoint(*disk, folder_, witnessed);
+    origin_->step = witnessed;
+    doubtful = 0;
+  }
   const Step later = std::max(doubtful, witnessed);
   if (later <= origin_->step) return;
   const std::string question =
