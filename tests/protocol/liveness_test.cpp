@@ -1,3 +1,5 @@
+#include <latch>
+
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -217,6 +219,34 @@ TEST(Liveness, StillNamesASilentPeerWhenAnotherEndsOneWait) {
   EXPECT_GT(seen.waited, 1500ms);
   ports[2].set_isolated(false);
   groups[2].send(Channel::main, 0, {});
+}
+
+// On a narrow link with a long queue, every probe would wait behind the rest.
+TEST(Liveness, ALongCopyBeginsWithLittleUntilThatIsAcknowledged) {
+  FaultyNetwork network(make_machines(2, 2));
+  const auto scheduler = make_system_scheduler();
+  const Bytes copy(2 << 20, std::byte{7});
+  std::atomic<std::size_t> bytes_sent = 0;
+  std::latch have_joined(2);
+  run_threads(2, [&](Rank rank) {
+    FaultyNetwork::Port port(network, rank);
+    Communicator group(port, *scheduler, {});
+    group.join();
+    have_joined.arrive_and_wait();
+    if (rank == 1) {
+      EXPECT_TRUE(group.receive(Channel::checkpoint, 0) == copy);
+    } else {
+      network.cut([](Rank from, Rank /*to*/) { return from == 1; });
+      network.set_mangle([&](const Bytes& message, std::mt19937_64& /*random*/) {
+        bytes_sent += message.size();
+        return std::vector{message};
+      });
+      group.send(Channel::checkpoint, 1, copy);
+      EXPECT_LT(bytes_sent, 32 << 10);
+      network.heal();
+    }
+    group.leave();
+  });
 }
 
 TEST(Liveness, ABackgroundChannelTimesOutToo) {

@@ -28,8 +28,6 @@ const Pace& pace_of(StreamId stream) {
 /// What a fragment counts for in all limits. The excess bounds how many small ones are kept.
 std::size_t weight_of(ByteView fragment) { return fragment.size() + 1024; }
 
-bool is_after(Sequence a, Sequence b) { return static_cast<std::int32_t>(a - b) > 0; }
-
 }  // namespace
 
 Streams::Streams(Transport& transport, Roster& roster)
@@ -51,7 +49,8 @@ void Streams::reset() {
 }
 
 bool Streams::push(Rank to, StreamId stream, ByteView& message) {
-  const ByteView fragment = message.first(std::min(message.size(), pace_of(stream).fragment_bytes));
+  const std::size_t longest = std::min(pace_of(stream).fragment_bytes, window_of(to, stream) / 2);
+  const ByteView fragment = message.first(std::min(message.size(), longest));
   message = message.subspan(fragment.size());
   Outgoing& out = peer(to).out[stream];
   out.messages += message.empty() ? 1 : 0;
@@ -63,6 +62,16 @@ bool Streams::push(Rank to, StreamId stream, ByteView& message) {
   return message.empty();
 }
 
+std::size_t Streams::window_of(Rank to, StreamId stream) {
+  const bool adapts = channel_of(stream) != Channel::main && holds_back_ && !roster_.shares_machine(to);
+  return adapts ? peer(to).out[stream].window.bytes() : pace_of(stream).window_bytes;
+}
+
+bool Streams::is_window_full(Rank to, StreamId stream) {
+  const Outgoing& out = peer(to).out[stream];
+  return out.sent < out.kept.size() && out.sent_bytes >= window_of(to, stream);
+}
+
 void Streams::transmit(Rank to, StreamId stream) {
   Outgoing& out = peer(to).out[stream];
   if (out.sent == out.kept.size()) return;
@@ -71,7 +80,7 @@ void Streams::transmit(Rank to, StreamId stream) {
   const Pace& pace = pace_of(stream);
   std::size_t backlog = transport_.backlog(to);
   while (out.sent < out.kept.size()) {
-    if (holds_back_ && (out.sent_bytes >= pace.window_bytes || backlog > pace.backlog_bytes)) break;
+    if (holds_back_ && (is_window_full(to, stream) || backlog > pace.backlog_bytes)) break;
     const Fragment& fragment = out.kept[out.sent];
     post(to, stream, fragment.is_last ? Kind::last_fragment : Kind::fragment, fragment.bytes);
     ++out.sent;
@@ -82,6 +91,10 @@ void Streams::transmit(Rank to, StreamId stream) {
     }
     backlog = transport_.backlog(to);
   }
+  // So little would get no ack by itself.
+  if (is_window_full(to, stream) && out.sent_bytes < pace.ack_bytes &&
+      !std::exchange(out.has_asked_for_room, true))
+    post(to, stream, Kind::query);
   if (backlog > 0 || out.sent < out.kept.size()) note_congestion(to);
 }
 
@@ -138,11 +151,14 @@ std::vector<MessageCounts> Streams::message_counts(StreamId stream) const {
 bool Streams::on_message(Rank from, const Message& message) {
   const Header& header = message.header;
   Outgoing& out = peer(from).out[header.stream];
+  const std::size_t filled = is_window_full(from, header.stream) ? out.sent_bytes : 0;
   const bool made_room = release(out, header.expected);
+  if (filled > out.sent_bytes) out.window.widen(filled - out.sent_bytes, pace_of(header.stream).window_bytes);
   bool completed = false;
 
   if (header.kind == Kind::gap && header.expected == out.first) {
     out.sent = out.sent_bytes = 0;
+    out.has_asked_for_room = false;
   } else if (header.kind == Kind::query) {
     const bool lost = is_after(header.sequence, peer(from).in[header.stream].expected);
     post(from, header.stream, lost ? Kind::gap : Kind::ack);
@@ -165,6 +181,7 @@ bool Streams::release(Outgoing& out, Sequence expected) {
       out.sent_bytes -= weight_of(fragment.bytes);
     }
     out.age = out.queries = 0;
+    out.has_asked_for_room = false;
     pool_.recycle(std::move(fragment.bytes));
   }
   return was_full && out.kept_bytes <= max_kept_bytes;
@@ -199,6 +216,7 @@ void Streams::rewind(Rank to) {
   for (StreamId stream = 0; stream < stream_count; ++stream) {
     Outgoing& out = peers_[to]->out[stream];
     out.sent = out.sent_bytes = 0;
+    out.has_asked_for_room = false;
     peers_[to]->in[stream].gap_reported = false;
     transmit(to, stream);
   }
@@ -208,6 +226,8 @@ void Streams::query_overdue(unsigned patience) {
   for (const Rank to : active_) {
     for (StreamId stream = 0; stream < stream_count; ++stream) {
       Outgoing& out = peers_[to]->out[stream];
+      const auto unsent = static_cast<Sequence>(out.first + out.sent);
+      out.window.on_period(out.first, is_window_full(to, stream) ? std::optional(unsent) : std::nullopt);
       if (out.kept.empty() || ++out.age <= patience) continue;
       if (out.queries >= eager_queries && out.age % calls_between_late_queries != 0) continue;
       ++out.queries;

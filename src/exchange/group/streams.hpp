@@ -10,6 +10,7 @@
 
 #include "exchange/group/buffers.hpp"
 #include "exchange/group/roster.hpp"
+#include "exchange/group/send_window.hpp"
 
 namespace spikemux::group {
 
@@ -69,6 +70,8 @@ class Streams {
     std::uint64_t messages = 0;
     unsigned age = 0;      // calls of query_overdue since the last acknowledgement
     unsigned queries = 0;  // of those, the ones that asked
+    SendWindow window;
+    bool has_asked_for_room = false;  // since the last acknowledgement
   };
 
   struct Incoming {
@@ -89,6 +92,8 @@ class Streams {
   Peer& peer(Rank rank) { return peers_[rank] ? *peers_[rank] : add_peer(rank); }
   Peer& add_peer(Rank rank);
   void transmit(Rank to, StreamId stream);
+  std::size_t window_of(Rank to, StreamId stream);
+  bool is_window_full(Rank to, StreamId stream);
   void note_congestion(Rank to);
   void post(Rank to, StreamId stream, Kind kind, ByteView payload = {});
   bool release(Outgoing& out, Sequence expected);

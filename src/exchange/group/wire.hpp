@@ -49,6 +49,7 @@ enum class Kind : std::uint8_t {
   answer,
 };
 
+constexpr bool is_after(Sequence a, Sequence b) { return static_cast<std::int32_t>(a - b) > 0; }
 constexpr bool is_of_stream(Kind kind) { return kind <= Kind::gap; }
 
 struct Header {
