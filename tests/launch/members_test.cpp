@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launch/agreement/agreement.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -139,6 +140,29 @@ TEST(Agreement, NoMachineGetsMoreMessagesAmongMoreMachines) {
     return most / 4;
   };
   for (const Machine count : {16, 128}) EXPECT_LE(most_in_a_second(count), 40) << count;
+}
+
+TEST(Agreement, NorDoesOneAtAStart) {
+  Members members(128, {});
+  members.cut_off = {9};
+  members.run_for(3s);
+  members.messages_to.clear();
+  members.run_for(1s);
+  SKIP_AS_OPEN_BUG(2700, members.messages_to[0], testing::Gt(128));
+}
+
+TEST(Agreement, ALeaderWithSlowAnswersIsCalledLessAndStillSettlesAStart) {
+  Members members(32, {});
+  members.delay_to[0] = 400ms;
+  members.cut_off = {9};
+  members.run_for(10s);
+  members.messages_to.clear();
+  members.run_for(10s);
+  EXPECT_LE(members.messages_to[0], 10 * 32);
+  EXPECT_EQ(members[20].own().missing, MachineSet{9});
+  members.cut_off.clear();
+  members.run_for(5s);
+  for (Machine machine = 0; machine < 32; ++machine) EXPECT_TRUE(members[machine].own().terms) << machine;
 }
 
 TEST(Agreement, ASilentMachineIsCalledEverMoreRarely) {

@@ -8,6 +8,8 @@ namespace {
 
 /// A call that is needed no more may just be slow, and be needed again before so many ticks have passed.
 constexpr std::uint32_t ticks_to_hang_up = 20;
+constexpr std::uint32_t ticks_present_if_slow = 20;
+constexpr std::uint32_t ticks_between_slow_rounds = 8;
 /// A machine that reads nothing gets no more messages.
 constexpr std::size_t most_backlog_bytes = 64 << 10;
 /// Beyond so many machines, a search that has had no answer at all widens slowly.
@@ -174,11 +176,12 @@ bool Agreement::may_start() const {
 
 // A member that is ready says no more unless it must, so that no message is left unread when all go on.
 void Agreement::keep_start_together() {
+  if (own_.has_slow_answers && ++slow_ticks_ % ticks_between_slow_rounds != 0) return;
   const MachineSet& machines = own_.history.latest().machines;
   own_.unready.clear();
   if (machines.front() == self_ && has_fellow_started()) return;  // The others call it.
   if (machines.front() != self_) {
-    if (silences_[machines.front()].since_message > ticks_answering) call(machines.front());
+    if (silences_[machines.front()].since_message > ticks_heard() / 2) call(machines.front());
     return;
   }
   for (const Machine machine : machines) {
@@ -201,8 +204,7 @@ void Agreement::on_message(Rank from, ByteView message) {
   std::optional<MemberState> state = MemberState::decode(message, machine_count_, now);
   if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
   Silence& silence = silences_[from];
-  // At a start, a machine is present only by its own messages, so a slow one must put no call off.
-  calls_.on_message(from, state->wants_answer, has_ranks(), now);
+  calls_.on_message(from, state->wants_answer, now);
   if (has_ranks() && state->phase != Phase::gone) note_for_others(from, *state);
   state->hearsay = {};
   if (state->phase == Phase::reading) {
@@ -351,11 +353,14 @@ void Agreement::call_at_start() {
   // Another may have answered first, but only this one takes machines in.
   if (own_.waits_outside && led_by != self_)
     wanted = united(wanted, {states_.at(led_by).history.latest().machines.front()});
-  make_calls(without(wanted, {self_}));
+  wanted = without(wanted, {self_});
+  if (own_.waits_outside) calls_.keep_in_touch(wanted, scheduler_.now());  // Nobody calls it.
+  make_calls(wanted);
 }
 
 void Agreement::make_calls(const MachineSet& wanted) {
   for (const Machine machine : calls_.choose(wanted, scheduler_.now())) call(machine);
+  own_.has_slow_answers = calls_.are_slow(scheduler_.now());
   // A start calls many of which it needs only the first to answer.
   const auto has_link = [&](Machine machine) { return !has_ranks() || transport_.has_link(machine); };
   for (const Machine machine : calls_.abandon(has_ranks() ? ticks_to_hang_up : ticks_present, has_link)) {
@@ -423,10 +428,15 @@ bool Agreement::is_active() const {
   return dismissal_ == Dismissal::none && own_.objection.empty() && (!own_.terms || ticks_held_up_ > 0);
 }
 
-bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }
+/// A member whose answers are slow calls less often, and so must wait longer before it misses anybody.
+std::uint32_t Agreement::ticks_heard() const {
+  return own_.has_slow_answers ? ticks_present_if_slow : ticks_present;
+}
+
+bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_heard(); }
 
 bool Agreement::is_reading(Machine machine) const {
-  return silences_[machine].since_reading <= ticks_present;
+  return silences_[machine].since_reading <= ticks_heard();
 }
 
 bool Agreement::is_present(Machine machine) const {

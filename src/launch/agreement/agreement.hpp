@@ -136,6 +136,7 @@ class Agreement final : private Receiver {
   bool has_ranks() const { return own_.phase >= Phase::running && callbacks_.look_at_ranks; }
   bool has_fellow_started() const;
   bool is_active() const;
+  std::uint32_t ticks_heard() const;
   bool is_heard(Machine machine) const;
   bool is_reading(Machine machine) const;
   bool is_present(Machine machine) const;
@@ -171,7 +172,8 @@ class Agreement final : private Receiver {
   MachineSet unread_;               // the machines whose last message is yet to be considered, in any order
   std::map<Machine, bool> untold_;  // those to tell once a link is up, and whether to want an answer
   TimePoint next_tick_;
-  Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
+  Machine search_width_ = 0;      // how many machines the last tick called in search of a leader
+  std::uint32_t slow_ticks_ = 0;  // of its start, with slow answers
   bool has_waited_outside_ = false;
   Dismissal dismissal_ = Dismissal::none;
   std::string refusal_;

@@ -75,11 +75,11 @@ void Agreement::call_in_run() {
     wanted = rings_.to_call(passes_news_on, std::min(most, so_far));
     if (eviction_) wanted = united(wanted, eviction_->to_test());
   }
+  calls_.keep_in_touch(wanted, scheduler_.now());
   make_calls(wanted);
   own_.unanswering = those_of(wanted, [&](Machine machine) {
     return calls_.ticks_unanswered(machine) > ticks_present && is_heard_of(machine);
   });
-  own_.has_slow_answers = calls_.are_slow(scheduler_.now());
 }
 
 Roll Agreement::call_roll() {

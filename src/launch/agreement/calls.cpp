@@ -28,7 +28,6 @@ MachineSet Calls::choose(const MachineSet& wanted, TimePoint now) {
     peer.sent.reset();
     if (peer.ticks_unwanted) count_up(*peer.ticks_unwanted);
   }
-  keep_in_touch(wanted, now);
   return those_of(wanted, [&](Machine machine) {
     Peer& peer = peers_[machine];
     peer.ticks_unwanted = 0;
@@ -41,7 +40,6 @@ MachineSet Calls::choose(const MachineSet& wanted, TimePoint now) {
   });
 }
 
-// A member whose peers all pause at once would pass for silent.
 void Calls::keep_in_touch(const MachineSet& wanted, TimePoint now) {
   if (now - last_in_touch_ < tick + tick / 2) return;
   Peer* next = nullptr;
@@ -68,17 +66,17 @@ void Calls::on_sent(Machine to, TimePoint now) {
 
 // Of two that want to hear from each other, mostly one calls. The other does so now and then, to time
 // answers.
-void Calls::on_message(Machine from, bool is_call, bool yields, TimePoint now) {
+void Calls::on_message(Machine from, bool is_call, TimePoint now) {
   Peer& peer = peers_[from];
   if (!is_call) {
-    if (const std::optional<TimePoint> sent = std::exchange(peer.sent, {}); sent && yields)
+    if (const std::optional<TimePoint> sent = std::exchange(peer.sent, {}); sent)
       note_round_trip(peer, *sent, now);
   }
   last_in_touch_ = now;
   peer.ticks_unanswered = 0;
   const bool was_pending = std::exchange(peer.is_pending, false);
   const Duration pause = peer.pause.value_or(Duration());
-  const bool must_time = yields && !peer.sent && now - peer.measured > timed_every + pause;
+  const bool must_time = !peer.sent && now - peer.measured > timed_every + pause;
   if (is_call ? !must_time : was_pending) peer.quiet_until = now + tick / 2 + pause;
 }
 

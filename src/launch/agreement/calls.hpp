@@ -13,13 +13,15 @@ class Calls {
  public:
   /// Call it once in each tick, with all that the member wants to hear from. Gives those to call now.
   MachineSet choose(const MachineSet& wanted, TimePoint now);
+  /// Before choose(). Ends one pause if all have lasted so long that the member would pass for silent.
+  void keep_in_touch(const MachineSet& wanted, TimePoint now);
   /// Gives those that were called, and have not been wanted for `ticks`, each once: if their last call is
   /// still pending, or `has_link` denies them. The transport would dial a machine that has gone for ever.
   MachineSet abandon(std::uint32_t ticks, const std::function<bool(Machine)>& has_link);
   /// The call has left, which it does only once a link is up.
   void on_sent(Machine to, TimePoint now);
-  /// Any message ends the pending call. If the member `yields`, a slow answer puts the next one off.
-  void on_message(Machine from, bool is_call, bool yields, TimePoint now);
+  /// Any message ends the pending call. A slow answer puts the next one off.
+  void on_message(Machine from, bool is_call, TimePoint now);
 
   /// For how long a call has been pending.
   std::uint32_t ticks_unanswered(Machine machine) const;
@@ -39,7 +41,6 @@ class Calls {
     TimePoint quiet_until = TimePoint::min();
   };
 
-  void keep_in_touch(const MachineSet& wanted, TimePoint now);
   void note_round_trip(Peer& peer, TimePoint sent, TimePoint now);
 
   std::map<Machine, Peer> peers_;
