@@ -239,7 +239,7 @@ TEST(Liveness, ALongCopyBeginsWithLittleUntilThatIsAcknowledged) {
       network.cut([](Rank from, Rank /*to*/) { return from == 1; });
       network.set_mangle([&](const Bytes& message, std::mt19937_64& /*random*/) {
         bytes_sent += message.size();
-        return std::vector{message};
+        return std::vector<Bytes>{message};
       });
       group.send(Channel::checkpoint, 1, copy);
       EXPECT_LT(bytes_sent, 32 << 10);
