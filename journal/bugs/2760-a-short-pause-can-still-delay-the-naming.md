@@ -1,11 +1,11 @@
 # Bug 2760: a short pause of all can still put the naming off beyond 2 s
 
-**Open.** Found when one more message at the start of a run changed the simulated network's delays, and the test of [bug 601](601-short-pause-delays-the-naming.md) failed.
+**Found** when one more message at the start of a run changed the simulated network's delays, and the test of [bug 601](601-short-pause-delays-the-naming.md) failed.
 
-**How it shows.** One of eight machines is paused, and 0.6 to 1 s later all others stand still for about 0.7 s. In 2 of 40 seeds of the simulated network, they name the missing one after 2.06 s. The other seeds take 1.5 to 1.8 s. Promise 4 says 2 s. Nothing is lost.
+**How it showed.** One of eight machines is paused, and 0.6 to 1 s later all others stand still for about 0.7 s. In 2 of 40 seeds of the simulated network, they name the missing one after 2.06 s. The other seeds take 1.5 to 1.8 s. Promise 4 says 2 s. Nothing is lost.
 
-**Cause.** Not traced. The time is that of the pause's end and a whole new alarm, so in those seeds probably no rank has yet probed the missing one for long enough.
+**Cause.** The fix of bug 601 applied only to an alarm that a pause interrupts. In those seeds the pause came just before the alarm, although probes were already unanswered. So a whole alarm began after it.
 
-**Fix.** None was tried.
+**Fix.** A pause of a process that waits and has an unanswered probe counts as an interrupted alarm.
 
-**Test.** `LargeRuns.NameThePausedRankInTimeAfterAShortPauseOfAllWhateverTheNetworksDelays` is an expected failure.
+**Test.** `LargeRuns.NameThePausedRankInTimeAfterAShortPauseOfAllWhateverTheNetworksDelays`, with 300 seeds.

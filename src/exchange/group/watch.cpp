@@ -90,8 +90,11 @@ Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& tasks,
                                             const std::vector<Rank>& unresponsive) {
   clock_ += std::min(elapsed, stalled_after);
-  // Signs are old after this process's own pause, through nobody else's fault.
-  if (alarmed_since_ && elapsed > spreads_within) {
+  // Signs are old after this process's own pause, through nobody else's fault. The probes before it count
+  // even if they had yet to raise the alarm.
+  const auto is_unanswered = [&](Rank rank) { return unanswered_for(rank) > 0s; };
+  if (elapsed > spreads_within &&
+      (alarmed_since_ || (stall_ && std::ranges::any_of(needed_, is_unanswered)))) {
     alarmed_since_ = clock_;
     is_alarm_interrupted_ = true;
   }

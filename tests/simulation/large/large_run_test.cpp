@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bugs.hpp"
 #include "support/local_network.hpp"
 
 // Processes that are still running when a script ends are dropped with their stacks.
@@ -153,15 +152,14 @@ TEST(LargeRuns, NameThePausedRankInTimeAfterAShortPauseOfAll) {
 }
 
 TEST(LargeRuns, NameThePausedRankInTimeAfterAShortPauseOfAllWhateverTheNetworksDelays) {
-  double longest_s = 0;
-  for (std::uint64_t seed = 1; seed <= 300 && longest_s <= 2.0; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     const LargeRun whole(make_machines(8, 8), {.seed = seed}, [&](LargeRun& run) {
       run.start();
       const Phase phase = run.pause_beside_paused(7, 600ms + seed % 3 * 200ms, 1200ms + seed % 3 * 275ms);
-      longest_s = std::max(longest_s, to_seconds(phase.took));
+      EXPECT_TRUE(phase.has_settled) << seed;
+      EXPECT_LE(to_seconds(phase.took), 2) << seed;
     });
   }
-  SKIP_AS_OPEN_BUG(2760, longest_s, testing::Gt(2.0));
 }
 
 TEST(LargeRuns, KeepHearingOfTheRanksBehindPausedLeaders) {
