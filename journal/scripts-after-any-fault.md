@@ -55,3 +55,20 @@ The copy ends with the last events, since later answers depend on changes that a
 
 If the first machine lacks the run or its answers, the program is started without a place. It fetches the model, the log and the answers, and ends with a fault, which the script outlasts like any other.
 The chief first compares the model's digest with the members', so that another script's run stays untouched.
+
+## Costs
+
+These are three turns beside 0.10.0, on three cores of a machine whose load was over twice its cores, so only the first row shows a difference. Each call of 10 ms is followed by one read and one change.
+
+| Kept closed loop | 0.10.0 | Now |
+| --- | ---: | ---: |
+| 100 neurons, ms a call | 2.33 (2.29–2.61) | 2.68 (2.51–2.84) |
+| 10,000 learning neurons, ms a call | 30.2 (27.1–34.3) | 28.8 (26.1–28.9) |
+| A later job that repeats its 500 calls and adds one, s | 5.1 (5.0–7.0) | 6.0 (4.5–6.2) |
+| Its folder, MB | 31.6 | 39.9 |
+
+A later job also saves and loads once more, and writes the answers twice, which was not timed on a large state. A restarted first rank writes them anew too, so a recovery [grows with the loop's age](bugs/2621-a-scripts-recovery-grows-with-its-age.md) by their size as well.
+
+## How it was tested
+
+`tests/promises/sweep_cases.py` gives a sweep of four trials five or six jobs. Each job meets a killed rank or launcher, and then a time limit, a kill, a full disk, a power loss or a lost disk.

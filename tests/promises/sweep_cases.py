@@ -33,7 +33,7 @@ class Sweep:
         self._saved = [0] * TRIALS
 
     def play(self) -> Claims:
-        outlasted = [self._kill_a_rank, self._kill_a_launcher, lambda: None]
+        outlasted = [self._kill_a_rank, self._kill_a_launcher, self._leave_alone]
         ends = [self._time_limit, self._kill_the_job, self._fill_a_disk, self._lose_power, self._lose_a_disk]
         if len(self._boxes) == 1:
             ends.pop()
@@ -53,6 +53,7 @@ class Sweep:
     def _start(self, slow_from: int) -> None:
         options = f"--processes {len(self._boxes) + self._draws.choice([0, 1])} --threads 1 --timeout 30"
         options += f" --checkpoint-every {self._draws.choice(['auto', 3, 40, 500])}"
+        options += f" --weights-every {self._draws.choice(['auto', '2checkpoints', '5checkpoints', 100])}"
         for box in self._boxes:
             script = f"{SCRIPT} {self._seed} {box.folder} {slow_from}"
             box.start_script(f"{options} --out {box.folder}/kept", script)
@@ -97,6 +98,9 @@ class Sweep:
                 continue
             found += [pid] * (words[1:2] in (["serve"], ["resume"]))
         return sorted(found)
+
+    def _leave_alone(self) -> None:
+        pass
 
     def _kill_a_rank(self) -> None:
         send(self._programs(self._draws.choice(self._boxes))[-1:], signal.SIGKILL)

@@ -14,7 +14,7 @@ from later_jobs import (
     saved,
     undisturbed,
 )
-from script_machines import SERVED, Machines
+from script_machines import EVICTING, SERVED, Machines
 from spikemux.program import call
 
 OFTEN = ("--checkpoint-every", "20")
@@ -64,9 +64,10 @@ def test_one_disk_has_them_twice(name, good, tmp_path):
     assert_equal_runs(tmp_path / "kept", good[1])
 
 
-@pytest.mark.parametrize("harm", ["lost", "damaged", "old"])
+@pytest.mark.parametrize("harm", ["lost", "damaged", "old", "lost beside a spare"])
 def test_another_machine_makes_up_for_the_first_disk(harm, good, tmp_path):
     kept, options = tmp_path / "machine-0/kept", ("--out", "kept", *OFTEN)
+    options += (*EVICTING, "--spares", "1") if "spare" in harm else ()
     for place in ("1 1", "1 3"):
         if kept.exists():
             shutil.copytree(kept, tmp_path / "backup")

@@ -191,3 +191,17 @@ def test_a_sweep_of_release_0_10_0_goes_on(good, tmp_path):
     shutil.copytree(Path(__file__).parents[1] / "data/sweep-0.10.0/kept", tmp_path / "kept")
     assert_goes_on(good, tmp_path)
     assert first_step(tmp_path / "kept/run-2") >= 1000
+
+
+def test_a_longer_tau_plus_begins_a_folder_without_the_earlier_reads(tmp_path):
+    """As in release 0.10.0, whose folders would otherwise lack their answers."""
+    longer = 'nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 40.0})'
+    text = (
+        SWEEP.replace("stdp_synapse", "stdp_pl_synapse_hom")
+        .replace("range(3)", "range(1)")
+        .replace('at(f"{trial} {turn}")', f"turn == 3 and {longer}")
+    )
+    first, again = job(text, tmp_path), job(text, tmp_path)
+    assert (again.returncode, again.stdout) == (0, first.stdout)
+    reads = [(tmp_path / f"kept/run-{each}/answers.log").read_bytes().count(b"V_m") for each in (1, 2)]
+    assert reads == [3, 2]  # The last one only shows that the log is whole.

@@ -88,7 +88,8 @@ class LiveRun:
         self._arrivals: Arrivals | None = None
         self._server: Server | None = None
         self._is_in_step = False
-        self.is_kept = False  # Its folder.
+        self._folder = Path()
+        self.is_kept = False
         self._number = 0  # Of its trial, once that has been started.
         self._side = 1  # Which of that trial's folders it has.
         self._has_undone_call = False  # So that folder may be ahead of the script, with that call's changes.
@@ -384,8 +385,7 @@ class LiveRun:
         with sigterm_passed_on_to(server.terminate), refusals_at_script_lines(self._model_file):
             if is_behind:
                 for request in self._transcript:
-                    if request.is_logged or self.is_kept:
-                        deque(server.ask(request), 0)
+                    deque(server.ask(request), 0)
                 if self.is_kept and server.has_started:
                     self._parting_edit.move_to(self._folder)
             yield server
@@ -419,7 +419,9 @@ class LiveRun:
             self._has_undone_call = self._has_simulated = False
         kept = None if is_child else self._options.out
         name = f"run-{self._number}" + (f".{self._side}" if self._side > 1 else "")
-        self._folder: Path = kept / name if kept else scratch.path / "run-1"
+        before, self._folder = self._folder, kept / name if kept else scratch.path / "run-1"
+        if self._transcript and self._folder != before:
+            self._transcript.drop_questions()
         self.is_kept = kept is not None
         if not self._holds_run():
             self._own_folder = self._folder

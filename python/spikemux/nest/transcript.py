@@ -38,6 +38,7 @@ class Transcript:
 
     def __init__(self) -> None:
         self._size = 0
+        self._questions_from = 0
         self._file, self._owner = -1, 0  # The first addition makes the file.
 
     @contextmanager
@@ -52,9 +53,13 @@ class Transcript:
         if self._owner != os.getpid():
             inherited, file = list(self), nameless_file()
             finalize(self, os.close, file).atexit = False
-            write_at(file, 0, inherited)
+            self._size, self._questions_from = write_at(file, 0, inherited), 0
             self._file, self._owner = file, os.getpid()
         return write_at(self._file, self._size, requests)
+
+    def drop_questions(self) -> None:
+        """Those so far belong to another folder."""
+        self._questions_from = self._size
 
     def __iter__(self) -> Iterator[Request]:
         if self._size == 0:
@@ -62,4 +67,6 @@ class Transcript:
         with open(f"/proc/self/fd/{self._file}", "rb") as file:  # With a position of its own.
             while file.tell() < self._size:
                 verb, size = HEAD.unpack(file.read(HEAD.size))
-                yield Request(verb, file.read(size))
+                request = Request(verb, file.read(size))
+                if request.is_logged or file.tell() > self._questions_from:
+                    yield request
