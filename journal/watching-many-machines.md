@@ -28,6 +28,8 @@ Only the last was built. What follows from it:
 
 `generation_simulation wide N` loses 16 machines on links of 60 or 200 packets a second, which lose one in 50, while three others flap. With 64 machines, the busiest link had 50 to 63 packets a second, and the eviction after 5 s took 6.6 to 10.4 s. With 1,000 it had 55, and took 9.0 and 10.4 s. 0.10.0 evicted nobody within 20 s with 64.
 
+Once, 128 machines ran as processes on six cores, with `--evict-after 10` and four spares. The first one's link carried 500 packets a second, another was paused for 0.4 s in every 0.5 s, and four lost power. Just those four were evicted, after 12.8 s and 4,100 connections.
+
 ## What a capture of the slowest link showed
 
 With the rings and one budget of dials, six of seven scripts passed. The last has six slow links with queues of 30 packets, and still lost a healthy machine, now while the new generation opened its links. Each step below was tried in this order, with one to three runs.
@@ -49,4 +51,5 @@ About 18 s of what is left are the recovery's own collectives on that link.
 - Of more than nine machines, none is evicted in less than 2 s, and a cut link that nobody uses is not counted against either end.
 - A process with many links notices the end of a cut later: after up to 50 ms for each link, and 2 s at most.
 - After a stall with more than 1 KiB under way, a link makes a system call for each KiB for 30 s.
+- A run without faults showed no cost beyond the noise. Four machines with 40,000 learning neurons and a save every 150 ms took 4.8, 4.9 and 5.8 s, and with 0.10.0 4.6, 5.2 and 5.5 s, on a busy computer.
 - The start still has one leader that all call ([bug 2700](bugs/2700-the-start-has-one-leader.md)).
