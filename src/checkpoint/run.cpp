@@ -129,7 +129,7 @@ class Runner {
   StartingPoint recover_or_refuse(Context& context) try {
     find_sites(context, options_.left_out, options_.racks);
     budget_.share_out(context);
-    find_broken_folders(context);
+    find_broken_folders(context, recovery_.distrusted);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);
     witness_.consult(context, recovery_.reported.epoch);

@@ -91,15 +91,23 @@ using DamagedFolder = StoredRuns;
 INSTANTIATE_TEST_SUITE_P(Kinds, DamagedFolder, testing::Values("slices"), name_of_kind);
 
 // As on ext4, if a later block of a large folder is zeroed: its names are gone, and only a new one fails.
-TEST_P(DamagedFolder, OfSlicesThatTakesNoNewNameOnOneOfThreeDisksStopsNoRun) {
-  store(3, 3);
-  const Path slices = folder(2) / "checkpoints/slices";
-  const Path link = slices / disk.list(slices).back();
-  std::filesystem::remove_all(link);
-  disk.before_new_folder = [link](const Path& path) {
-    if (path == link) throw DiskError("Structure needs cleaning");
-  };
-  SKIP_AS_OPEN_BUG(1261, run_all(3, 3, 100)[2].error, testing::HasSubstr("Structure needs cleaning"));
+TEST_P(DamagedFolder, OfSlicesThatTakesNoNewNameStopsNoRun) {
+  for (const Machine machines : {1, 2, 3}) {
+    SCOPED_TRACE(machines);
+    std::filesystem::remove_all(scratch.path());
+    disk.before_new_folder = [](const Path&) {};
+    policy = {When::periodic, 20};
+    store(3, machines);
+    const Path slices = folder(machines - 1) / "checkpoints/slices";
+    std::filesystem::remove_all(slices / disk.list(slices).back());
+    disk.before_new_folder = [slices](const Path& path) {
+      if (path.parent_path() == slices && !std::filesystem::exists(path))
+        throw BrokenFile("Structure needs cleaning");
+    };
+    EXPECT_EQ(finish(3, machines, 140).starts.front(), 80U);
+    if (machines > 1) std::filesystem::remove_all(folder(0));
+    EXPECT_EQ(finish(4, machines, 180).starts.front(), 140U);
+  }
 }
 
 TEST_P(DamagedFolder, OfAllCheckpointsOnOneOfThreeDisksStopsNoRun) {

@@ -13,6 +13,8 @@
 namespace spikemux::checkpoint {
 namespace {
 
+constexpr std::array displaceable_kinds = {StateKind::base, StateKind::slices};
+
 struct Sighting {
   Machine by = 0;
   Machine of = 0;  ///< The first machine whose probe it sees.
@@ -164,20 +166,31 @@ void find_sites(Context& context, std::span<const LeftOutMachine> left_out,
     context.keepers.push_back(next_keeper(context, sightings));
 }
 
-void find_broken_folders(Context& context) {
+void find_broken_folders(Context& context, const std::set<Path>& distrusted) {
   struct Broken {
     Machine site = 0;
     StateKind kind{};
   };
   std::vector<Broken> found;
-  for (const StateKind kind : {StateKind::base, StateKind::slices}) {
-    if (context.leads() && is_broken_folder(context.disk, states_in(context.folder, kind)))
+  for (const StateKind kind : displaceable_kinds) {
+    const Path states = states_in(context.folder, kind);
+    if (distrusted.contains(states) || (context.leads() && is_broken_folder(context.disk, states)))
       found.push_back({context.site(), kind});
   }
   // A site's processes must write into the same folder, since its leader syncs the names for all.
   for (const auto [site, kind] : concatenate_all(context.communicator, found)) {
     if (site == context.site()) context.displaced.push_back(kind);
   }
+}
+
+void make_folder_of_state(const Context& context, const Path& folder) try {
+  context.disk.make_folder(folder);
+} catch (const BrokenFile& error) {
+  for (const StateKind kind : displaceable_kinds) {
+    if (folder.parent_path() == states_in(context.folder, kind) && !context.is_displaced(kind))
+      throw Damage(folder.parent_path(), error);
+  }
+  throw;
 }
 
 void remove_probe(const Context& context) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "checkpoint/epoch/ring.hpp"
@@ -60,10 +61,10 @@ struct Context {
 
   /// The id of the checkpoint or base that this epoch writes at `step`.
   CheckpointId id_at(Step step) const { return {step, communicator.size(), epoch}; }
+  bool is_displaced(StateKind kind) const { return std::ranges::count(displaced, kind) > 0; }
   /// Where this epoch writes files of that state.
   Path folder_of(const CheckpointId& id, StateKind kind = StateKind::checkpoint) const {
-    const bool is_displaced = std::ranges::count(displaced, kind) > 0;
-    return (is_displaced ? copies_in(folder, kind) : states_in(folder, kind)) / id.name();
+    return (is_displaced(kind) ? copies_in(folder, kind) : states_in(folder, kind)) / id.name();
   }
 };
 
@@ -74,7 +75,11 @@ void find_sites(Context& context, std::span<const LeftOutMachine> left_out = {},
                 std::span<const std::string> racks = {});
 
 /// Collective, once the sites are known: sets `displaced`.
-void find_broken_folders(Context& context);
+void find_broken_folders(Context& context, const std::set<Path>& distrusted = {});
+
+/// A corrupt folder may show only when it refuses a new name. If it has a second one, this throws Damage for
+/// it, so that the next epoch writes there.
+void make_folder_of_state(const Context& context, const Path& folder);
 
 void remove_probe(const Context& context);
 

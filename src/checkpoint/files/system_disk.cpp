@@ -217,6 +217,7 @@ class SystemDisk final : public Disk {
       error = make();
     }
     if (error == 0 || is_folder(folder)) return;
+    if (error == EUCLEAN || error == EBADMSG) fail_on_stored("create", folder, error);  // a corrupt parent
     fail("create", folder, error == EEXIST && !is_name_taken(folder) ? ENOENT : error);
   }
 

@@ -36,7 +36,7 @@ class MovedItems {
 
   void add(SourceId id, ByteView item) {
     if (!output_) {
-      context_.disk.make_folder(path_.parent_path());
+      make_folder_of_state(context_, path_.parent_path());
       output_.emplace(context_.disk, path_);
     }
     index_.push_back(

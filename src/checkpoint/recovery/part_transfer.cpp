@@ -142,6 +142,7 @@ void transfer_parts(const Context& context, const Link& link, PartSurvey& parts,
   };
   if (std::ranges::any_of(transfers, is_barred))
     folder = copies_in(context.folder, link.kind()) / link.id.name();
+  if (std::ranges::count(transfers, context.rank(), &Transfer::to) > 0) make_folder_of_state(context, folder);
   std::vector<Shipment> shipments;
   add_shipments(shipments, folder, parts, transfers);
   send_parts(context, std::move(shipments), [](const auto& step) { step(); });

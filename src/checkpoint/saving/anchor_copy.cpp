@@ -24,7 +24,7 @@ void sync_names(const Context& context, const Path& folder) {
 void copy_file(const Context& context, const Path& from, const Path& to) {
   const SealedFile source(context.disk, from, FileKind::part);
   const Path folder = to.parent_path();
-  context.disk.make_folder(folder);
+  make_folder_of_state(context, folder);
   NewFile copy(context.disk, to, writer_tag(context.epoch));
   copy_and_verify(source, copy);
   copy.replace();
@@ -78,6 +78,7 @@ void keep_anchor_twice(const Context& context, const CheckpointId& anchor, Rank 
   for (const Damage& each : lacking) {
     const bool is_barred = each.is_unread && (is_broken(context.disk, each.file.parent_path()) ||
                                               is_broken_name(context.disk, each.file));
+    if (context.is_displaced(kind) && each.file.parent_path() == own) continue;
     if (!is_barred) return copy_file(context, intact[0], each.file);
   }
   lacking.front().throw_if_unread();

@@ -91,7 +91,7 @@ void copy_link_on_one_site(const Context& context, PartWriter& part, const Check
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
                                        Chain chain, StateKind kind, std::optional<std::uint64_t> sources) {
   const Path folder = context.folder_of(context.id_at(step), kind);
-  if (context.leads()) context.disk.make_folder(folder);
+  if (context.leads()) make_folder_of_state(context, folder);
   meet_on_site(context, Channel::main);
   return std::make_unique<PartWriter>(
       context.disk, folder / PartName{context.rank()}.name(),

@@ -58,6 +58,15 @@ def test_a_folder_that_takes_no_new_name_stops_no_run(lab, monkeypatch):
     lab.check()
 
 
+def test_slices_go_to_their_second_folder_if_the_first_takes_no_new_name(lab, monkeypatch):
+    saving = ("--threads", 1, "--checkpoint-every", 15, "--weights-every", "4checkpoints")
+    cluster = Cluster(lab, 1).run_until(60, *saving)
+    corrupt(lab, monkeypatch, "mkdir", "run/checkpoints/slices")
+    cluster.resume_until(120, "--timeout", 20)
+    assert lab.report()["first_step"] == 600 and set_aside(lab) == []
+    lab.check()
+
+
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_runs_only_folder_is_never_set_aside(lab, monkeypatch, machines):
     cluster = Cluster(lab, machines, shared_folder=True).run_until(60, "--threads", 1)
