@@ -6,6 +6,6 @@
 
 **Cause.** A recovery read only the newest 16 MB of each disk's record, and counted the rest as intact. The simulation found this, and was changed to lose no further disk after damage.
 
-**Fix.** A recovery reads every copy that the record's safety rests on. From four disks on, the two spread copies now outlast each rack by themselves, so only the first disk's may stay unread. [The journal](../every-copy-after-a-recovery.md) has the options and the cost.
+**Fix.** A recovery reads every copy that the record's safety rests on. From four disks on, each stripe now has all three copies on other disks than the first, so only the first disk's may stay unread. [The journal](../every-copy-after-a-recovery.md) has the options and the cost.
 
 **Test.** `LongRecord.OutlastsEachRackAfterARecoveryWhicheverOldSegmentWasDamaged` and `…OutlastsDamageToBothFilesOnOneDiskWithARecoveryBetween`. The simulation loses disks after damage again.

@@ -6,6 +6,6 @@
 
 **Cause.** The recovery counted the first disk among the three that hold each stripe of the record, though it put that copy off until the refill.
 
-**Fix.** A stripe whose refill is put off first gets its third copy on another disk. All disks share that copying.
+**Fix.** Each stripe has its three copies on other disks than the first, whose own copy only serves the readers. A `resume` adds the copy that a run of 0.10.0 lacks.
 
 **Test.** `LongRecord.IsSafeWhileTheFirstDiskIsRefilledAndWholeThereAtTheEnd` loses each pair of opposite disks. The simulation counts three copies after each recovery on four or more disks.

@@ -120,6 +120,22 @@ TEST_F(LongRecord, OutlastsEachRackAfterARecoveryWhicheverOldSegmentWasDamaged) 
   }
 }
 
+TEST_F(LongRecord, OutlastsAnyTwoDisksThoughARecoveryHasLeftDamageOnTheFirstUnread) {
+  constexpr Machine machines = 5;
+  policy.period = 50;
+  stop_in_pace_at(machines, 150);
+  damage_a_stripe();
+  const Step step = stop_at(machines, 0).result.last_step;
+  back_up();
+  for (Machine one = 1; one < machines; ++one) {
+    for (Machine other = 1; other < one; ++other) {
+      put_back();
+      for (const Machine machine : {one, other}) fs::remove_all(folder(machine));
+      EXPECT_EQ(finish(machines, machines, step).starts.back(), step) << one << " " << other;
+    }
+  }
+}
+
 TEST_F(LongRecord, OutlastsDamageToBothFilesOnOneDiskWithARecoveryBetween) {
   policy.period = 50;
   stop_in_pace_at(1, 150);
@@ -207,10 +223,10 @@ TEST_F(LongRecord, IsReadByTheFirstResumeAfterItsPeriodThoughOthersCameBetween) 
   EXPECT_EQ(stored_times(), date.load().count());
 }
 
-TEST_F(LongRecord, IsSpreadOverTheDisksAndOutlastsEachRackAndAnyTwoDisks) {
+TEST_F(LongRecord, LiesOnAllDisksAndOutlastsEachRackAndAnyTwoDisks) {
   constexpr Machine machines = 6;
   const Step step = stop_in_pace_at(machines, 200);
-  for (const Machine machine : {1, 2, 4, 5}) {  // No copy would lie apart from one opposite the first.
+  for (Machine machine = 1; machine < machines; ++machine) {
     EXPECT_GT(count_on(machine), 20U) << machine;
     EXPECT_LT(count_on(machine), 160U) << machine;
   }
@@ -228,7 +244,7 @@ TEST_F(LongRecord, IsSpreadOverTheDisksAndOutlastsEachRackAndAnyTwoDisks) {
   }
 }
 
-TEST_F(LongRecord, HasOnlyALostDisksPartCopied) {
+TEST_F(LongRecord, HasOnlyALostDisksPartCopiedAndToSeveralSurvivors) {
   constexpr Machine machines = 8;
   const Step step = stop_in_pace_at(machines, 400);
   std::vector<Step> before;
@@ -237,12 +253,15 @@ TEST_F(LongRecord, HasOnlyALostDisksPartCopied) {
   fs::remove_all(folder(2));
   finish(machines, machines, step);
   Step copied = 0;
+  int receivers = 0;
   for (Machine machine = 0; machine < machines; ++machine) {
     copied += count_on(machine) - before[machine];
+    receivers += count_on(machine) > before[machine] ? 1 : 0;
   }
   EXPECT_LT(part, step / 2);
   EXPECT_GE(copied, part);
   EXPECT_LE(copied, part + 20);  // A recovery also stores the steps that only the checkpoint has.
+  EXPECT_GE(receivers, 4);
 }
 
 TEST_F(LongRecord, IsSafeWhileTheFirstDiskIsRefilledAndWholeThereAtTheEnd) {

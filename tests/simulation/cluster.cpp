@@ -393,7 +393,7 @@ void Cluster::on_start(const Process& process) {
     where.volume->is_spoilt = false;
 }
 
-// The first of four or more has a third copy of the record for its readers, which the run reads only later.
+// The first of four or more has a further copy of the record for its readers, which the run reads only later.
 bool Cluster::is_first_disk_unread() const {
   return !has_shared_disk_ && places_.size() >= 4 && around_.model.record_policy().newest_bytes == 0;
 }

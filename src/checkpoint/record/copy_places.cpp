@@ -43,13 +43,12 @@ std::vector<Machine> SiteChoice::candidates_beside(std::span<const Machine> hold
   return sites;
 }
 
-std::vector<Machine> SiteChoice::to_be_enough(std::vector<Machine> holders, std::uint64_t seed,
-                                              bool is_on_first) const {
+std::vector<Machine> SiteChoice::to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const {
   std::erase(holders, 0U);
   const auto suffice = [&](std::span<const Machine> others) {
     std::vector<Machine> all(others.begin(), others.end());
-    if (is_on_first) all.push_back(0);
-    return (!does_without_first_ || ring_.are_apart(others)) && ring_.are_enough(all);
+    if (!does_without_first_) all.push_back(0);
+    return ring_.are_enough(all);
   };
   return further_sites(holders, candidates_beside(holders, seed), suffice).value();
 }

@@ -1,8 +1,8 @@
 // Which disks get the copies of the record.
 //
 // The first site holds all of it, for the readers. The *head*, which is all of a small record, also lies on
-// the other keepers. From four sites on, each later *stripe* has two copies on other sites, which outlast
-// each rack by themselves. So a lost disk takes only a part, and no recovery has to read the first site's.
+// the other keepers. From four sites on, each later *stripe* also lies on three other sites, which outlast
+// each rack. So a lost disk takes only a part, and no recovery has to read or refill the first site's copy.
 // journal/a-record-of-any-age.md and journal/every-copy-after-a-recovery.md have the reasons.
 #pragma once
 
@@ -24,10 +24,8 @@ class SiteChoice {
         does_without_first_(can_do_without_first(context)),
         loads_(context.sites.count()) {}
 
-  /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals. Unless it
-  /// `is_on_first`, the sites must be able to do without that one.
-  std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed,
-                                    bool is_on_first = true) const;
+  /// The sites beside the first that a stripe on the `holders` lacks. `seed` decides among equals.
+  std::vector<Machine> to_be_enough(std::vector<Machine> holders, std::uint64_t seed) const;
   Machine least_loaded(std::span<const Machine> sites, std::uint64_t seed) const;
   void add_load(Machine site, std::uint64_t load) { loads_[site] += load; }
 

@@ -132,15 +132,10 @@ void Restorer::plan_stripes(bool may_put_off) {
 void Restorer::plan_stretch(const Stretch& stretch, bool may_put_off) {
   const std::uint64_t seed = stretch.range.after;
   const std::vector<Machine>& holders = stretch.holders;
-  const bool lacks_first = holders.empty() || holders.front() != 0;
-  // The refill can take hours, so another site stands in for the first.
-  const bool is_put_off = lacks_first && may_put_off && !holders.empty();
-  for (const Machine site : choice_.to_be_enough(holders, seed, !is_put_off)) add_transfer(stretch, site);
-  if (is_put_off) {
-    refills_.push_back({stretch.range, holders[seed % holders.size()]});
-  } else if (lacks_first) {
-    add_transfer(stretch, 0);
-  }
+  for (const Machine site : choice_.to_be_enough(holders, seed)) add_transfer(stretch, site);
+  if (!holders.empty() && holders.front() == 0) return;
+  if (!may_put_off || holders.empty()) return add_transfer(stretch, 0);
+  refills_.push_back({stretch.range, holders[seed % holders.size()]});
 }
 
 void Restorer::add_transfer(const Stretch& stretch, Machine receiver) {
