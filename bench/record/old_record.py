@@ -216,7 +216,7 @@ def play(
     cluster.wait(3)
     say("stop", {"s": cluster.report()["final_save_s"]})
     say("resume", cluster.measure(lambda: cluster.start_all("resume")))
-    say("the second disk lost", cluster.replace_disk(1))
+    say("the third disk lost", cluster.replace_disk(2))
     say("the first disk lost", cluster.replace_disk(0))
     cluster.signal_rank(1, signal.SIGUSR1)
     cluster.wait(3)
