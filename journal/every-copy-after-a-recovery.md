@@ -40,23 +40,27 @@ So where the links set the pace, an eviction without named racks takes 2.2 times
 | --- | --- |
 | Every recovery reads all, as in 0.8.2 | Simplest. But the first disk holds the whole record, which is 360 GB after an hour of the target's network. |
 | A third copy on three disks, and a round of reading after each recovery | Two disks stay unsafe until that round ends. So does any run that loses a rack after damage. |
-| **Read all but the first disk's stripes, and make those needless** | Chosen. Each other disk holds about twice what its machine has recorded, however many machines there are. |
+| Read all but the first disk's stripes, whose two other copies lie opposite each other | Built first. One disk gets no stripes, and a lost first disk had 511 MB copied, in 1.27 s. And the simulation found what it leaves: after unread damage on the first disk, two lost disks can cost the run. |
+| **Read all but the first disk's stripes, which have three copies elsewhere** | Chosen. Each other disk holds about three times what its machine has recorded, however many machines there are. |
 
-For that, a stripe's two copies must outlast each rack by themselves, which [the first design](a-record-of-any-age.md) had weighed and rejected. In a list of even length, the disk opposite the first then gets no stripes.
-A lost disk's stripes go back to the same place, and not to all disks. If all disks but the first are in one rack, the first is read too. A live move reads none of this, since nothing has failed.
+So the first disk's copy only serves the readers, and counts for nothing. If all other disks are in one rack, it does count, and is read. A live move reads none of this, since nothing has failed.
 
 `bench/record/old_record.py`, with eight disks and a record of 510 MB:
 
 | | 0.10.0 | Now |
 | --- | ---: | ---: |
-| A killed rank, s | 0.16 | 0.25 |
-| MB that the busiest machine read for that | 30 | 186 |
-| A `resume`, s | 0.34 | 0.39 |
-| The first disk lost, s | 0.56 | 1.27 |
-| MB copied before the run went on, and the most to one disk | 151, 43 | 511, 140 |
-| MB on the fullest disk but the first, before any fault | 164 | 184 |
+| MB on all disks | 1,529 | 2,020 |
+| MB on the fullest disk but the first | 164 | 230 |
+| A killed rank, s | 0.16 | 0.21 to 0.48 in four tries |
+| MB that the busiest machine read for that | 30 | 232 |
+| A `resume`, s | 0.34 | 0.27, 0.29 |
+| Another disk than the first lost, s | 0.63 | 0.42 |
+| MB copied before the run went on, and the most to one disk | 162, 54 | 207, 62 |
+| The first disk lost, s | 0.56 | 0.31 |
+| MB copied before the run went on | 151 | 19 |
 
-With a record of 10 MB, both read and copied the same bytes. By calculation, each of 256 machines reads 2.8 GB at the end of the target's hour.
+`plan` already allowed the whole record on each disk, so its room does not change.
+A record below 16 MB lies and is read as before. By calculation, each of 256 machines reads 4.2 GB at the end of the target's hour.
 
 ## Kept steps
 

@@ -37,7 +37,7 @@ def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(l
     segments = [sorted((lab.path / folder).glob("record/*.spikes")) for folder in cluster.folders]
     sizes = [sum(file.stat().st_size for file in files) for files in segments]
     assert min(sizes) > 0
-    assert sum(sizes[1:]) < 2.1 * sizes[0]
+    assert 2.1 * sizes[0] < sum(sizes[1:]) < 3 * sizes[0]  # two copies of the head, and three of the rest
     assert "--host-index 0" in lab.call("spikes", "disk2", expect=2).stderr
 
     with segments[2][0].open("r+b") as file:
