@@ -27,10 +27,10 @@ delay = 10.0
 @pytest.mark.parametrize("saves", ["auto", "never"])
 def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(lab, saves):
     (lab.path / "busy.toml").write_text(MODEL)
-    cluster = Cluster(lab, 4)
+    cluster = Cluster(lab, 5)  # Of four, each would hold all stripes.
     options = ("--threads", 1, "--checkpoint-every", saves)
     runs = [cluster.run(each, *options, model="busy.toml") for each in cluster.all]
-    assert [run.end() for run in runs] == [0] * 4
+    assert [run.end() for run in runs] == [0] * 5
     digest = lab.report()["record_digest"]
     spikes = lab.call("spikes", "run", "--neurons", 77).stdout
     assert spikes.count("\n") == 800
