@@ -12,7 +12,7 @@ add_executable(bench_blocks blocks.cpp)
 spikemux_set_flags(bench_blocks)
 target_link_libraries(bench_blocks PRIVATE spikemux::exchange benchmark::benchmark_main)
 
-set(simulation large/large_run large/metered_network disk fiber host model network timeline volume witness_store)
+set(simulation large/large_run large/metered_network capacity disk fiber host model network timeline volume witness_store)
 list(TRANSFORM simulation REPLACE ".+" "${PROJECT_SOURCE_DIR}/tests/simulation/\\0.cpp")
 add_executable(bench_large_run large_run.cpp ${simulation})
 spikemux_set_flags(bench_large_run)

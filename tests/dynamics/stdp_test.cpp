@@ -322,8 +322,10 @@ TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
 
 TEST(SpikeHistory, KeepsOldSpikesInFourBytes) {
   SpikeHistory history(target_model(), std::array<SourceId, 1>{0});
-  for (Step spike = 1; spike <= 4096; ++spike) history.add(0, 100 * spike);
-  EXPECT_LT(history.bytes(), 4 * 4096 + 200U);
+  for (Step spike = 1; spike <= 4096; ++spike) {
+    history.add(0, 100 * spike);
+    ASSERT_LT(history.bytes(), 4 * (spike + spike / 8) + 300U) << spike;  // An eighth more is room to grow.
+  }
 }
 
 TEST(SpikeHistory, RefusesGarbage) {
