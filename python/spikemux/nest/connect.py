@@ -237,6 +237,8 @@ class Connector:
                 "that may give no finite number, which nest.math.redraw can bound"
             )
         sources, targets = link.sketch.pairs if link.sketch else draw_pairs(rule, *sides, rng)
+        if link.sketch and link.sketch.is_random:
+            self._settings.listed_draws.note()
         values = dict(link.values)
         is_large_drive = len(sources) > MOST_DRAWN_AT_ONCE and list(self._by_role(sides[0])) == ["generator"]
         for key, value in values.items():

@@ -28,6 +28,7 @@ LEVELS = {"rate", "amplitude", "offset", "frequency", "phase", "mean", "std"}
 MOST_UNUSED_TABLES = 100
 GENERATOR_RECORDABLES = {"sinusoidal_poisson_generator": "rate", "ac_generator": "I"}
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
+PAST_LEVELS = 3  # A new section begins at most a step before the present, so no earlier level matters to it.
 
 _timing_of = itemgetter("origin", "start", "stop", "precise_times", "allow_offgrid_times", "shift_now_spikes")
 
@@ -236,7 +237,8 @@ def _schedule(before: Table, changes: Table, times: str, settings: Settings) -> 
     if times == "rate_times" and (steps <= settings.step).any():
         raise NESTError("rate_times must lie in the future")
     old = before.get("in_force", before)
-    past = np.rint(np.asarray(old[times]) / settings.file_ms(1)) <= settings.step
+    is_past = np.rint(np.asarray(old[times]) / settings.file_ms(1)) <= settings.step
+    past = np.flatnonzero(is_past)[-PAST_LEVELS:]
     to_come = steps > settings.step
     in_force = {
         times: np.concatenate([np.asarray(old[times])[past], steps[to_come] * settings.step_us / 1000]),

@@ -18,7 +18,7 @@ from .nodes import Ids, Nodes
 from .parameters import Parameter
 from .patience import patient
 from .receptors import is_ignored
-from .removals import Removals, are_left
+from .removals import NO_CUTS, Cut, Cuts, Removals, are_left
 from .rule_projections import projection_of
 from .settings import Settings
 
@@ -48,6 +48,7 @@ class Listing:
         self._drawn: dict[Link, Link] = {}
         self._counted: dict[Link, Census] = {}
         self._totals: dict[frozenset[Link], int] = {}  # Of rules that were counted together.
+        self._left: dict[Link, tuple[Cuts, int]] = {}  # What these cuts leave of a rule too large to list.
 
     def listed(self, link: Link) -> Link:
         """The link itself if the program draws nothing of it, or else a copy with what it draws."""
@@ -101,8 +102,7 @@ class Listing:
         for link in [each for each in left if each in self._removals.by_link]:
             del left[link]
             if not self._removals.is_gone(link):
-                listed = self.listed(link)
-                total += np.count_nonzero(are_left(self._removals.of(link), listed.sources, listed.targets))
+                total += self._count_left(link)
         if any(map(has_random_count, left)):
             self._settings.listed_draws.note()
         for counted, connections in self._totals.items():
@@ -121,10 +121,24 @@ class Listing:
             total += self._totals.setdefault(frozenset(alike), census.connections)
         return int(total)
 
+    def _count_left(self, link: Link) -> int:
+        cuts = self._removals.of(link)
+        if link.rule is None or link.expected <= MOST_LISTED:
+            listed = self.listed(link)
+            return int(np.count_nonzero(are_left(cuts, listed.sources, listed.targets)))
+        self._note_use(link)
+        if link not in self._left or self._left[link][0] is not cuts:
+            self._left[link] = cuts, self._census_of([link], cuts).connections
+        return self._left[link][1]
+
     @patient
-    def _census_of(self, links: list[Link]) -> Census:
+    def _census_of(self, links: list[Link], cuts: Cuts = NO_CUTS) -> Census:
+        model, ids = self._model_of(links), self._nodes.model_ids
+        without = [Cut(each.form, ids(each.sources), ids(each.targets)).table for each in cuts.each]
+        for projection in model.document["projection"]:
+            projection["without"] = without or None
         with temporary_folder() as folder:
-            return Census(**json.loads(call("census", save_temporary(self._model_of(links), folder))))
+            return Census(**json.loads(call("census", save_temporary(model, folder))))
 
     def count(self, link: Link) -> int:
         link = self._drawn.get(link, link)

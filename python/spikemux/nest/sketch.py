@@ -95,6 +95,12 @@ class Sketch:
         with as_mistakes():
             return int(self._census({})["connections"])
 
+    @property
+    def is_random(self) -> bool:
+        """Whether another seed may give other pairs of the same positions."""
+        p = self.rule.get("p")
+        return self.rule["rule"] != "pairwise_bernoulli" or isinstance(p, Parameter) or p != 1
+
     def note_listed(self) -> None:
         for layer in self._layers:
             layer.is_read = True

@@ -18,7 +18,9 @@ from .listing import Listing
 from .nodes import Ids
 from .parameter_sets import Params, may_be_individual
 from .removals import Removals, are_left
-from .value_sections import Section, turns_of
+from .value_sections import Section, compacted, size_of, turns_of
+
+SMALL_SIZE = 10_000  # Of a key's sections, in rows.
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,7 @@ class TypeValues:
         self._rules = parts[0].link.rules
         self._turns: WeakKeyDictionary[Link, dict[int, NDArray[Any]]] = WeakKeyDictionary()
         self._told: set[Section] = set()  # The program may have these, so they cannot grow.
+        self._compact_sizes: dict[str, int] = {}  # By key, when its sections were last compacted.
         self._own_traces: set[str] = set()  # It has had these keys, and so may keep a trace for each synapse.
         if is_crowd:
             self._add_first_sections()
@@ -115,6 +118,10 @@ class TypeValues:
                 added[at] = both
             else:
                 added.append(section)
+        size = size_of(added, key)
+        if size > 2 * self._compact_sizes.setdefault(key, size) + SMALL_SIZE:  # So a loop does not grow.
+            added = compacted(added, key)
+            self._compact_sizes[key] = size_of(added, key)
         self.state = replace(state, sections=tuple(added), odd=state.odd | {key: odd})
 
     def _one_value(self, key: str, part: int) -> float | None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from base64 import b64encode
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -18,6 +19,7 @@ from .overrides import id_ranges
 
 MOST_ROWS_TO_EXTEND = 2000  # A loop over single connections needs few sections, and copies little.
 LONGEST_PLAIN_ARRAY = 100
+ROWS_PER_SECTION = 100  # A section costs about as much as so many rows.
 
 
 def turns_of(pairs: NDArray[Any]) -> NDArray[Any]:
@@ -111,3 +113,47 @@ class Section:
             "turn": _packed(self.turns[rows]) if self.turns.any() else None,
             "params": {key: _packed(each[rows]) for key, each in self.values.items()},
         }
+
+
+def size_of(sections: list[Section], key: str) -> int:
+    """Of those that have the key, in rows."""
+    return sum(ROWS_PER_SECTION + len(each.sources) for each in sections if key in each.values)
+
+
+def compacted(sections: list[Section], key: str) -> list[Section]:
+    """The same values, without the rows and blocks for this key that later ones override."""
+    kept = [rest for each in sections if (rest := each.without(key)).values]
+    own = [each for each in sections if key in each.values]
+    for receptor in dict.fromkeys(each.receptor for each in own):
+        kept += _latest([each for each in own if each.receptor == receptor], key)
+    return kept
+
+
+def _latest(sections: list[Section], key: str) -> Iterator[Section]:
+    """The distinct blocks, and then one list of the rows that no later block has."""
+    by_ends = {
+        (each.sources.tobytes(), each.targets.tobytes()): at
+        for at, each in enumerate(sections)
+        if each.turns is None
+    }
+    blocks = sorted(by_ends.values())
+    yield from (sections[at] for at in blocks)
+    lists = {at: each for at, each in enumerate(sections) if each.turns is not None}
+    if not lists:
+        return
+    columns = zip(
+        *((each.sources, each.targets, each.turns, each.values[key]) for each in lists.values()), strict=True
+    )
+    sources, targets, turns, values = map(np.concatenate, columns)
+    places = np.repeat(list(lists), [len(each.sources) for each in lists.values()])
+    whole = replace(lists[max(lists)], sources=sources, targets=targets, turns=turns, values={key: values})
+    rows = whole._rows
+    for at in blocks:
+        is_within = np.isin(sources[rows], sections[at].sources) & np.isin(
+            targets[rows], sections[at].targets
+        )
+        rows = rows[~is_within | (places[rows] > at)]
+    if len(rows) > 0:
+        yield replace(
+            whole, sources=sources[rows], targets=targets[rows], turns=turns[rows], values={key: values[rows]}
+        )
