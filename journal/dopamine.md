@@ -26,11 +26,27 @@ A model with a modulator pays one collective for each interval, and does without
 
 NEST has two results for one network. It visits the synapses at the end of a slice, and delivers that slice's spikes afterwards. A synapse then integrates backwards, and sees the target's spikes of the rest of that slice a second time.
 With a source at 137 Hz and targets up to 100 Hz, `deliver_interval` 1 and 2500 gave weights that differed by several percent. With the long one, NEST clips only at spikes, which moved weights by 2e-4 where b was above 0.
-We compute the equations: NEST's result with a long interval, and with the bounds of a short one. Where sources fire at the ends of slices, all three agree.
+A model file computes the equations: NEST's result with a long interval, and with the bounds of a short one. Where sources fire at the ends of slices, all three agree.
 
 In NEST's source, `trigger_update_weight` pairs the target's spikes up to the slice's end T. Then `send` sets `t_last_update_` back to the source's spike s, so the next visit pairs those that arrived in (s, T] again.
 For a Poisson source of rate r and slices of length D, that is a share of r·D/2 of all arrivals. The manual's table bears this out. It has 20 sources, 5 `iaf_psc_exp` with `I_e` from 380 to 440 pA, dopamine at 20 Hz and `A_plus` 1e-5, with `A_minus` 0 for the potentiation alone.
 With one visit at the end of the 10 s, NEST's mean weights were ours to seven decimals in all eight cases.
+
+## NEST's visits by the event
+
+Near a balance, those pairings decide the sign of learning ([2586](bugs/2586-dopamine-learned-the-other-way.md)). So a script's type has `visits`, and gets them too.
+
+| Option | Result |
+| --- | --- |
+| Visit all synapses in each slice | Exact, but 1,000 visits a second against 6 deliveries. Not built. |
+| Keep the source's earlier trace as a second one, and pair with both until the slice ends | The stored weight is right, but NEST delivers one that is less by what the doubled pairings add until they arrive. Not built. |
+| **Add them at the source's spike** | Chosen. A delay is at least a slice, so the target's spikes of the rest of the slice have been fired. c gets each pairing taken back to the spike, and the weight loses what that adds too early. This is NEST's own state after `send`. |
+
+Only a synapse whose target has a spike on its way takes the scalar path. For that, a model with visits adds spikes to the history right after the update.
+The concentration is extrapolated from before the spike, since later rewards may not be known yet. That leaves [2800](bugs/2800-a-reward-within-a-sources-slice.md).
+
+With 1.5 million synapses on one core of a busy machine, a second took 1.12, 1.14 and 1.13 s, against 0.82, 0.99 and 1.04 s in 0.10.0. With 100 synapses, 2,000 calls took 1.6 s in both.
+The script of 2586 gives a mean change of +6.64e-5, as NEST does.
 
 A script is refused where NEST's visits show in another way: see bugs [1703](bugs/1703-a-new-tau-plus-of-dopamine-acted-on-the-past.md) and [1704](bugs/1704-dopamine-weights-beyond-their-bounds.md).
 

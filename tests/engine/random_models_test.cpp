@@ -70,6 +70,7 @@ constexpr const char* dopamine_rules = R"(
   name = "primed"
   copy_of = "learning"
   params = { A_plus = 1.0, Kplus = 1.0, c = 0.5, n = 0.3, tau_plus = 1.0, tau_c = 2.0, Wmin = 0.5 }
+  visits = { slice = 1.3, deliver_interval = 2 }
   [[synapse_type]]
   name = "bounded"
   model = "stdp_synapse"

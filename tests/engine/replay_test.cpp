@@ -141,6 +141,7 @@ constexpr std::array<std::array<std::string_view, 3>, 8> mixed_rules = {
       "params = { A_plus = 0.02, A_minus = 0.002, tau_plus = 3.0, tau_c = 40.0, tau_n = 10.0, b = 0.05, Wmax "
       "= 2.5 }",
       "model = 'stdp_dopamine_synapse'\nvolume_transmitter = 'reward'\n"
+      "visits = { slice = 0.7, deliver_interval = 1 }\n"
       "params = { A_plus = 1e-3, A_minus = 1e-3, Kplus = 1.0, c = 0.01, Wmin = 0.5, Wmax = 4.0 }\n"
       "schedule = [{ start = 120.1, params.b = 0.06 }]\nnormalization = { interval = 75.0, mean = 1.1 }",
       "model = 'stdp_synapse'\nparams = { Wmax = 4.0 }"}}};

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_bugs import demand, open_bug
 from single_calls import fresh_kernel  # noqa: F401
 from spikemux import nest
 from spikemux.errors import UnsupportedError
@@ -78,6 +79,38 @@ def test_weights_are_refused_a_slice_or_more_after_nests_visit():
     for some in synapses, synapses[0]:
         with pytest.raises(UnsupportedError, match=r"reading weights of rewarded .* \(100 ms\)"):
             some.get("weight")
+
+
+def test_a_new_deliver_interval_is_refused_if_it_would_hide_the_last_visit():
+    rewarded()
+    transmitter = nest.GetNodes({"model": TRANSMITTER})
+    transmitter.deliver_interval = 100
+    nest.Simulate(90.0)
+    with pytest.raises(UnsupportedError, match="another deliver_interval"):
+        transmitter.deliver_interval = 10
+    transmitter.deliver_interval = 50
+    nest.Simulate(10.0)
+    transmitter.deliver_interval = 10
+
+
+def test_weights_are_refused_within_the_slice_after_a_catch_up():
+    synapses = rewarded()
+    nest.Simulate(6454.5)
+    with pytest.raises(UnsupportedError, match="simulate until 6555 ms"):
+        synapses.get("weight")
+    nest.Simulate(0.5)
+    assert len(synapses.weight) == 3
+
+
+@open_bug(2800, "NEST counts a reward from the source's spike on, if both are in one slice")
+def test_a_reward_just_after_a_sources_spike_gives_nests_weight():
+    target = nest.Create("iaf_psc_exp", params={"I_e": 600.0})
+    nest.Connect(parrot([19.0]), transmitter := nest.Create(TRANSMITTER))
+    nest.CopyModel("stdp_dopamine_synapse", "rewarded", {TRANSMITTER: transmitter})
+    nest.Connect(parrot([19.1]), target, syn_spec={"synapse_model": "rewarded", "weight": 30.0})
+    nest.Simulate(100.0)
+    weight = nest.GetConnections(synapse_model="rewarded").weight
+    demand(weight == pytest.approx(30.1794873, abs=1e-6), weight)
 
 
 @pytest.mark.parametrize(("old", "new"), [(200.0, 0.5), (0.5, 200.0)])

@@ -161,3 +161,47 @@ def test_the_model_of_a_kept_run_refuses_another_seed_if_it_lists_draws(tmp_path
     assert spikemux.compare(kept, again.folder)
     with pytest.raises(spikemux.InputError, match=r"seed 1 cannot change .* at \w+\.py:3, \w+\.py:4; "):
         spikemux.plan(kept / "model/model.toml", seed=1)
+
+
+SPATIAL = """import nest
+grid = nest.spatial.grid([4, 4])
+cells, drive = (nest.Create(each, positions=grid) for each in ("iaf_psc_exp", "dc_generator"))
+rule = {"rule": "pairwise_bernoulli", "p": %s, "mask": {"circular": {"radius": 0.4}}, "allow_autapses": False}
+nest.Connect(%s, cells, rule, {"weight": %s})
+nest.Simulate(10)
+"""
+
+
+def planned_with_another_seed(model):
+    return subprocess.run([program_path(), "plan", model, "--seed", "5"], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("sources, weight", [("drive", "1.0"), ("cells", "nest.spatial.distance**-1")])
+@pytest.mark.parametrize("p", [0.4, 1.0])
+def test_a_seed_is_refused_if_the_script_has_listed_random_pairs_in_space(tmp_path, sources, weight, p):
+    assert (
+        run_text(SPATIAL % (p, sources, weight), "--write-model", "m.toml", folder=tmp_path).returncode == 0
+    )
+    result = planned_with_another_seed(tmp_path / "m.toml")
+    assert (result.returncode, "script.py:5" in result.stderr) == ((2, True) if p < 1 else (0, False))
+
+
+LATE_DRAW = """import nest
+cells = nest.Create("iaf_psc_exp", 20)
+nest.Simulate(10)
+cells.I_e = nest.random.uniform(400.0, 600.0)
+nest.Simulate(10)
+"""
+
+
+def test_a_seed_is_refused_if_a_kept_script_has_drawn_after_its_first_simulate(tmp_path):
+    assert run_text(LATE_DRAW, "--threads", "1", "--out", "kept", folder=tmp_path).returncode == 0
+    spikemux.program.call("branch", tmp_path / "kept/run-1", "--out", tmp_path / "start", "--threads=1")
+    result = planned_with_another_seed(tmp_path / "start/model/model.toml")
+    assert result.returncode == 2 and "script.py:4" in result.stderr, result.stderr
+
+
+def test_a_script_goes_on_although_its_draws_have_other_lines(tmp_path):
+    for text in (LATE_DRAW, "\n" + LATE_DRAW + "nest.Simulate(5)"):
+        result = run_text(text, "--threads", "1", "--out", "kept", folder=tmp_path)
+        assert result.returncode == 0, result.stderr

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
+from known_bugs import demand, open_bug
 from spikemux.nest import kernel, neurons
 from spikemux.nest.options import Options
 
@@ -167,6 +168,12 @@ def test_a_copy_of_a_status_has_no_other_value_where_nest_has_a_number():
 def test_each_key_and_value_that_a_status_lists_can_be_used(loop):
     for get in whole_statuses():
         assert len(eval(loop, {"get": get, "status": get(), "json": json, "nest": nest})) == len(get())
+
+
+@open_bug(2595, "a plain copy of a status lacks the keys that are unknown here")
+def test_a_copy_of_a_status_has_the_keys_of_state():
+    status = dict(simulated().get().items())
+    demand({"post_trace", "archiver_length"} <= status.keys(), sorted(status))
 
 
 def test_a_script_can_strip_a_key_that_only_nest_has():

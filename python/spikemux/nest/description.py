@@ -19,31 +19,39 @@ from .devices import Devices
 from .errors import unsupported
 from .feeds import Feed, LinkFeeds
 from .links import Link
+from .listing import Listing
 from .memo import Memo
 from .meters import LiveMeters, Meters, Probe
 from .neurons import Neurons
 from .nodes import Ids, Nodes
 from .pending import on_failure
 from .settings import Settings
+from .small_rules import list_rules_of_many_sets
 from .stimuli import Stimuli
 from .type_values import TypeValues
-from .weight_recorders import sections_of_weight_recorders
+from .weight_recorders import WeightSections
 from .wiring import Wiring
 
 
 class Description:
-    def __init__(self, nodes: Nodes, connector: Connector, settings: Settings, is_live: bool) -> None:
+    def __init__(
+        self, nodes: Nodes, connector: Connector, listing: Listing, settings: Settings, is_live: bool
+    ) -> None:
         self.wiring: Wiring | None = None
         self.meters = (LiveMeters if is_live else Meters)(settings)
+        self.weight_sections = WeightSections(nodes, settings)
         self._stimuli = Stimuli(settings)
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
         self._longest_tau_plus: float | None = None
-        self._first_modulated: list[Table] = []  # The parameters of the types with a volume_transmitter.
+        self._first_modulated: list[
+            Any
+        ] = []  # The parameters and visits of the types with a volume_transmitter.
         self._memo = Memo()
         self._is_live = is_live
         self._nodes = nodes
         self._connector = connector
+        self._listing = listing
         self._settings = settings
 
     def document_for(self, first_step: int, last_step: int, passed_step: int, pending: ExitStack) -> Table:
@@ -55,10 +63,12 @@ class Description:
         if self.wiring is None or settings.step == 0:  # An earlier Simulate may have failed.
             self.wiring = Wiring(self._nodes, removals, settings)
             self._stimuli, self.meters, self._memo = Stimuli(settings), type(self.meters)(settings), Memo()
+            self.weight_sections = WeightSections(self._nodes, settings)
         memo, inner = self._memo, self._links("neuron", "neuron")
-        if len(inner) > len(self.wiring.links):
+        if new := inner[len(self.wiring.links) :]:
+            list_rules_of_many_sets(new, self._listing)
             on_failure(pending, partial(setattr, self, "wiring", self.wiring))
-            self.wiring = self.wiring.with_links(inner[len(self.wiring.links) :], may_bundle=self._is_live)
+            self.wiring = self.wiring.with_links(new, may_bundle=self._is_live)
         feeds = [feed for link in self._links("generator", "neuron") for feed in self._feeds(link)]
         meters = [
             each.version for link in self._links("multimeter", "neuron") for each in self._senders(link)
@@ -72,6 +82,8 @@ class Description:
                 partial(self._update_stimuli, feeds, first_step, pending),
             )
             memo.get("meters", [probes], partial(self.meters.update, probes, passed_step))
+        on_failure(pending, partial(setattr, self, "weight_sections", self.weight_sections))
+        self.weight_sections = self.weight_sections.updated(self.wiring, passed_step)
         on_failure(pending, partial(setattr, self, "_tau_plus", self._tau_plus))
         types = self._synapse_types()
         scalings = [each for link in inner for each in (link.gain, link.scaling, link.overrides)]
@@ -91,11 +103,8 @@ class Description:
                 "projections", [self.wiring, removals.by_link, *scalings], self.wiring.projections
             ),
             "stimulus": self._stimuli.sections,
-            "recorder": [*self.meters.tables(), *(table for _, table in self.weight_sections())],
+            "recorder": [*self.meters.tables(), *(each.table for each in self.weight_sections.all)],
         }
-
-    def weight_sections(self) -> list[tuple[int, Table]]:
-        return list(sections_of_weight_recorders(self.wiring, self._nodes)) if self.wiring else []
 
     def with_synapse_types(self, document: Table) -> Table:
         """An earlier model with the present ones."""
@@ -128,7 +137,7 @@ class Description:
         if self._settings.step > 0 and any(now[name] > tau for name, tau in self._tau_plus.items()):
             self._longest_tau_plus = math.inf
         self._tau_plus = now
-        modulated = [each["params"] for each in types if "volume_transmitter" in each]
+        modulated = [(each["params"], each["visits"]) for each in types if "volume_transmitter" in each]
         if self._settings.step == 0:
             self._first_modulated = modulated
         elif not self._is_live and modulated != self._first_modulated:  # A branch would begin a slice early.
@@ -227,5 +236,5 @@ def _population(neurons: Neurons, recorded: int, settings: Settings) -> Table:
         "record": {0: False, neurons.size: True}.get(recorded, recorded),
         "positions": neurons.layer and neurons.layer.keys,
         "params": params or None,
-        "silent": (True if frozen.all() else frozen) if frozen.any() else None,
+        "frozen": (True if frozen.all() else frozen) if frozen.any() else None,
     }

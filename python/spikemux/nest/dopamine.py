@@ -13,8 +13,10 @@ from .errors import NESTError, unsupported
 from .links import Link
 from .nodes import Ids, Nodes
 from .settings import Settings
+from .windows import MOST_STEPS
 
 DECAYS = ("tau_c", "tau_n")
+CATCH_UP_STEPS = 1 << 16  # The program's Modulation::period.
 
 
 def any_transmitter(ids: Ids, nodes: Nodes) -> bool:
@@ -57,18 +59,50 @@ def check_new_defaults(link: Link, values: Table, nodes: Nodes, settings: Settin
 
 
 def check_present_weights(verb: str, link: Link, nodes: Nodes, settings: Settings) -> None:
-    """After a Simulate. Less than a slice's drift is within the model's accuracy."""
-    if has_transmitter(link.rules.model):
-        _require_visit(f"{verb} weights of {link.synapse.name}", link, nodes, settings, settings.slice_steps)
+    """After a Simulate. The program knows them as of the last slice's end, unless it has just caught up."""
+    if not has_transmitter(link.rules.model):
+        return
+    what, now, steps = f"{verb} weights of {link.synapse.name}", settings.step, settings.slice_steps
+    _require_visit(what, link, nodes, settings, steps)
+    if now > (visit := now - now % steps) >= CATCH_UP_STEPS and visit % CATCH_UP_STEPS < steps:
+        raise unsupported(
+            f"{what} within this one min_delay; simulate until {settings.nest_ms(visit + steps):g} ms"
+        )
+
+
+def visits_of(link: Link, nodes: Nodes, settings: Settings) -> Table | None:
+    """A key of its synapse type."""
+    if not has_transmitter(link.rules.model) or link.synapse.transmitter is None:
+        return None
+    slices = _deliver_interval(link.synapse.transmitter, nodes, settings)
+    return {"slice": settings.file_ms(settings.slice_steps), "deliver_interval": slices}
+
+
+def check_new_interval(ids: Ids, given: Any, links: list[Link], nodes: Nodes, settings: Settings) -> None:
+    """After a Simulate. The program tells from the interval alone whether the last slice had a visit."""
+    slices, used = settings.step // settings.slice_steps, {each.synapse.transmitter for each in links}
+    for node, new in zip(ids.tolist(), np.broadcast_to(given, len(ids)).tolist(), strict=True):
+        old = _deliver_interval(node, nodes, settings)
+        if node in used and (slices % old == 0) != (slices % _as_interval(new) == 0):
+            raise unsupported(
+                "another deliver_interval at a time that is a multiple of min_delay times only one of the two"
+            )
+
+
+def _deliver_interval(transmitter: int, nodes: Nodes, settings: Settings) -> int:
+    creation = nodes.creation_of(transmitter)
+    (slices,) = creation.get(np.array([transmitter - creation.first_node]), "deliver_interval", settings)
+    return _as_interval(slices)
+
+
+def _as_interval(slices: float) -> int:
+    return min(max(abs(int(slices)), 1), MOST_STEPS)
 
 
 def _require_visit(what: str, link: Link, nodes: Nodes, settings: Settings, within_steps: int) -> None:
     """NEST's synapses are as of its last visit, and it takes them from there with what they have by then."""
-    transmitter = link.synapse.transmitter
-    assert transmitter is not None
-    creation = nodes.creation_of(transmitter)
-    (slices,) = creation.get(np.array([transmitter - creation.first_node]), "deliver_interval", settings)
-    period = max(abs(int(slices)), 1) * settings.slice_steps
+    assert link.synapse.transmitter is not None
+    period = _deliver_interval(link.synapse.transmitter, nodes, settings) * settings.slice_steps
     if settings.step % period >= within_steps:
         raise unsupported(
             f"{what} at a time that is no multiple of deliver_interval times min_delay "

@@ -50,14 +50,16 @@ def edit_between(
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
     edit |= {key: edit[key] + more if key in orders else more for key, more in rewiring.items()}
     edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
-    return format_document(with_nest_ids(edit, nodes)) if any(edit.values()) else ""
+    if not any(edit.values()):
+        return ""
+    return format_document(with_nest_ids(edit, nodes)) + settings.listed_draws.end_of_edit(new)
 
 
 def _patched(old: Table, new: Table, edit: Table) -> Table:
     """The old population, if the `values` that this adds to the edit make it the new one."""
     if new is old or str(new["record"]) != str(old["record"]):  # True is not 1 here.
         return new
-    if not np.array_equal(new["silent"], old["silent"]):
+    if not np.array_equal(new["frozen"], old["frozen"]):
         return new
     before, now, patches = old["params"] or {}, new["params"] or {}, []
     if (RNG_SHIFT in before) != (RNG_SHIFT in now):

@@ -67,7 +67,7 @@ class Kernel:
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
         is_live = self.writer is None
-        self._description = Description(self.nodes, self.connector, self.settings, is_live)
+        self._description = Description(self.nodes, self.connector, self.listing, self.settings, is_live)
         self.live_parameters = LiveParameters(self._description, self.listing)
         self._live = LiveRun(options, self.settings, self) if is_live else None
         self.learned = (
@@ -138,7 +138,7 @@ class Kernel:
         sections = self._description.meters.sections
         events = self.recorders.fetch(harvest, arrivals, sections) if steps and self._live else {}
         if arrivals is not None:
-            events |= self.recorders.fetch_weights(harvest, arrivals, self._description.weight_sections())
+            events |= self.recorders.fetch_weights(harvest, arrivals, self._description.weight_sections.all)
         self.recorders.write(events, pending)
         with uninterrupted():  # Up to here, a Ctrl-C or an error leaves the script as it was before the call.
             pending.close()
@@ -242,10 +242,16 @@ class Kernel:
     def present_model(self, pending: ExitStack) -> tuple[Table, Table]:
         now = self.settings.step
         self.settings.seeding.lend(pending)
+        self._note_pinned_layers()
         return self._description.document_for(now, now, self.passed_step, pending), self.new_state.edit()
 
     def with_present_synapse_types(self, document: Table) -> Table:
         return self._description.with_synapse_types(document)
+
+    def _note_pinned_layers(self) -> None:
+        for each in self.nodes.populations:
+            if each.layer and each.layer.is_pinned:
+                self.settings.listed_draws.note(next(iter(each.lines)))
 
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
@@ -260,9 +266,7 @@ class Kernel:
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         document = self._description.document_for(first_step, last_step, self.passed_step, pending)
         state = self.new_state.edit()
-        for each in self.nodes.populations:
-            if each.layer and each.layer.is_pinned:
-                self.settings.listed_draws.note(next(iter(each.lines)))
+        self._note_pinned_layers()
         if self._live:
             return self._live.advance(document, state, last_step, self.settings.slice_steps, pending)
         assert self.writer is not None

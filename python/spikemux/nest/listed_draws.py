@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -10,9 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..toml_text import format_document
 from .errors import script_line
 
 FIRST_STREAM = 2**31  # Between the streams that count up and those that count down.
+END_OF_EDIT = re.compile(rb"\n\[\[listed_draws]]\nseed = \d+\nlines = .*\n")
 
 
 class ListedDraws:
@@ -70,6 +73,11 @@ class ListedDraws:
     def table(self, seed: int) -> Table | None:
         """The model's `listed_draws`."""
         return {"seed": seed, "lines": lines} if (lines := self.lines()) else None
+
+    def end_of_edit(self, document: Table) -> str:
+        """Any change may follow from a draw. It depends on what the script reads, and changes no result."""
+        table = self.table(document["simulation"]["seed"])
+        return "\n" + format_document({"listed_draws": [table]}) if table else ""
 
     def _law_of(self, population: str, key: str, values: Any) -> Callable[[], Any] | None:
         return self._laws.get(_identity(population, key, values)) if isinstance(values, np.ndarray) else None

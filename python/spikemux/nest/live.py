@@ -205,6 +205,7 @@ class LiveRun:
         step, parting = self._settings.step, self._parting_edit
         if (text := patch.text(self._latest, parting.arrays_at(step))) == "":
             return
+        text = text and text + self._settings.listed_draws.end_of_edit(self._latest)
         if self._has_undone_call or not (self._is_in_step and text and parting.extend(step, text)):
             return self.leave_changes()
         parting.note_change(step)

@@ -14,7 +14,7 @@ from ..nest_rules.sections import list_params, merged, neuron_params
 from .catalog import NestModel
 from .drawn_values import drawn_values
 from .errors import script_line
-from .freezing import FrozenState
+from .freezing import Freezings
 from .laws import Law, expression_law
 from .layers import Layer
 from .listed_draws import FIRST_STREAM
@@ -62,7 +62,7 @@ class Neurons:
         self.ports = Ports(model, size) if list_keys(model) else None
         self.state = state_of(model.in_file)
         self.is_random = model.rules.definition is not None and model.rules.definition.is_random
-        self.frozen_state = FrozenState(size)
+        self.freezings = Freezings(size)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
         self._draws: dict[str, tuple[Parameter, Callable[[], NDArray[Any]]]] = {}
 

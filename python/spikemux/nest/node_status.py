@@ -5,7 +5,6 @@ from contextlib import suppress
 from typing import Any, NoReturn
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ..errors import InputError
 from ..interrupts import uninterrupted
@@ -16,6 +15,7 @@ from .backends import ALL_KEYS, foreign_keys
 from .catalog import NestModel
 from .conversion import by_position, is_sequence, refuse_matrices, require_entries
 from .devices import Devices, recordables
+from .dopamine import check_new_interval
 from .errors import Mistake, NESTError, WrongIndex, script_line, unaccessed, unsupported
 from .kernel import Kernel
 from .neurons import Neurons
@@ -102,7 +102,7 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         return neuron_state(kernel, creation, offsets, key)
     if key in creation.model.defaults:
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
-            return list(_state(kernel, creation, key, offsets).tolist())
+            return list(kernel.state(creation, key, offsets).tolist())
         return creation.get(offsets, key, settings)
     if key == "global_id":
         return list(ids.tolist())
@@ -124,27 +124,6 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key == "filenames":
         return [each.filenames() for each in recordings]
     return [each.count for each in recordings] if key == "n_events" else None
-
-
-def _state(kernel: Kernel, population: Neurons, key: str, offsets: NDArray[Any]) -> NDArray[Any]:
-    values, are_frozen = kernel.state(population, key, offsets), population.are_frozen(offsets)
-    if not are_frozen.any():
-        return values
-    kept = population.frozen_state.kept(key, offsets)
-    kept = np.where(np.isnan(kept), population.get(offsets, key, kernel.settings), kept)
-    return np.where(are_frozen, kept, values)
-
-
-def _state_before_freezing(
-    kernel: Kernel, population: Neurons, offsets: NDArray[Any], are_frozen: Any
-) -> tuple[NDArray[Any], Table]:
-    """For a new `frozen` after a Simulate. Gives those that freeze now, and their state."""
-    were_frozen = population.are_frozen(offsets)
-    population.frozen_state.check_thawing(offsets[were_frozen > are_frozen], kernel.settings.step)
-    new = offsets[were_frozen < are_frozen]
-    keys = [key for key in population.model.defaults if _is_in_run(kernel, population, key)]
-    is_readable = len(new) > 0 and kernel.writer is None
-    return new, {key: kernel.state(population, key, new) for key in keys if is_readable}
 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
@@ -280,25 +259,21 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
             raise unsupported(f"setting {UNSEEN_STATE} after Simulate")
     if kernel.preparation:
         kernel.preparation.note_set(population, given)
+    if "deliver_interval" in values and kernel.settings.step > 0:
+        check_new_interval(
+            ids, values["deliver_interval"], kernel.connector.links, kernel.nodes, kernel.settings
+        )
     restarted = [key for key in values if _is_in_run(kernel, population, key)]
     some = restarted if len(ids) < population.size else []
     if some:
         kernel.require_results()
-    freezes = "frozen" in values and kernel.settings.step > 0
-    new, state = (
-        _state_before_freezing(kernel, population, offsets, values["frozen"]) if freezes else (None, {})
-    )
+    if freezes := "frozen" in values and kernel.settings.step > 0:
+        were_frozen = population.are_frozen(offsets)
+        population.freezings.check_thawing(offsets[were_frozen > values["frozen"]], kernel.settings.step)
     changed = population.changed(offsets, values, lists, some, kernel.settings)
     with uninterrupted():
-        if new is not None:
-            population.frozen_state.freeze(new, kernel.settings.step)
-            for key, before in state.items():
-                population.frozen_state.keep(key, new, before)
-        for key in restarted if new is not None or np.any(population.values["frozen"]) else ():
-            if key in some:
-                population.frozen_state.keep(key, offsets, changed[key])
-            else:
-                population.frozen_state.forget(key)
+        if freezes:
+            population.freezings.note(offsets[were_frozen < values["frozen"]], kernel.settings.step)
         for key in restarted:
             kernel.new_state.note(population, key, offsets, changed.pop(key) if key in some else None)
         if kernel.settings.step > 0 and not CALCIUM_KEYS.isdisjoint(changed):

@@ -18,6 +18,7 @@ from ..model import Table
 from ..program import as_options, file_for_messages
 from .detached import exit_status_in, has_news, start_detached
 from .errors import script_line
+from .listed_draws import END_OF_EDIT
 from .messages import ADVANCE, DONE, EDIT, Request
 
 HEAD, CHANGE, QUESTION, REPLY, END, LACK = range(6)
@@ -170,8 +171,8 @@ def _old_numbering(folder: Path) -> str:
 
 
 def _without_comments(text: bytes | bytearray) -> list[bytes]:
-    """Those name the script's lines, which may have moved."""
-    return [line for line in bytes(text).split(b"\n") if not line.startswith(b"#")]
+    """Those name the script's lines, which may have moved. So do an edit's listed draws."""
+    return [line for line in END_OF_EDIT.sub(b"", text).split(b"\n") if not line.startswith(b"#")]
 
 
 def _other_network(model_file: Path, kept: Path) -> str:

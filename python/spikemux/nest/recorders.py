@@ -16,7 +16,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..model import Table
 from ..nest_rules.sections import multimeter_keys, window
 from .arrivals import Arrivals
 from .devices import Devices
@@ -30,7 +29,7 @@ from .pending import on_failure
 from .recording import Events, Recording, in_slices
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
-from .weight_recorders import weight_events
+from .weight_recorders import WeightSection, weight_events
 from .windows import Window, window_of
 
 MOST_LOOKED_UP = 8  # For more spike recorders, it pays to sort the spikes once.
@@ -168,13 +167,13 @@ class Recorders:
         return spikes | dict(self._samples(harvest, record, sections))
 
     def fetch_weights(
-        self, harvest: Harvest, record: Arrivals, sections: list[tuple[int, Table]]
+        self, harvest: Harvest, record: Arrivals, sections: list[WeightSection]
     ) -> dict[int, Events]:
         """Likewise. Spikes pass their synapses when samples are handed on."""
-        names = defaultdict(list)
-        for node, table in sections:
-            names[node].append(table["name"])
-        due = harvest.samples
+        names, due = defaultdict(list), harvest.samples
+        for section in sections:
+            if section.window.stop > due.start:
+                names[section.node].append(section.table["name"])
         return {
             node: weight_events(own, record, due.start + 1, due.stop, self._nodes, harvest.slice_steps)
             for node, own in names.items()

@@ -13,7 +13,7 @@ from ..nest_rules.synapses import MOST_PARAMETER_SETS, by_receptor
 from ..toml_text import COMMENT
 from .bundles import Bundle, bundles_of
 from .catalog import NestModel
-from .dopamine import check_first_weights
+from .dopamine import check_first_weights, visits_of
 from .errors import NESTError, unsupported
 from .links import Link, Part
 from .nodes import Nodes
@@ -132,6 +132,7 @@ class Wiring:
                     "params": own["params"] | common or None,
                     "individual": own["individual"],
                     "silent": self._kinds[name].is_silent or None,
+                    "visits": visits_of(link, self._nodes, self._settings),
                 }
                 types.append(keys | self._normalization_keys(link) | _transmitter_keys(link))
         return types

@@ -72,11 +72,6 @@ class OpenWindows {
     for (sim::Recorder& each : model_.recorders) std::tie(each.start, each.stop) = windows_[each.id];
   }
 
-  bool is_within_own(const Sample& sample) const {
-    const auto [start, stop] = windows_.at(sample.recorder);
-    return start < sample.step && sample.step <= stop;
-  }
-
  private:
   sim::Model& model_;
   std::map<std::uint32_t, std::pair<Step, Step>> windows_;
@@ -270,6 +265,7 @@ void SteeredEngine::go_to(Step step) {
   goal_ = {};
   final_step_ = max_step;
   held_.clear();
+  held_samples_.clear();
   samples_.clear();
   outbound_.clear();
   has_late_events_ = has_changed_learning_ = false;
@@ -477,8 +473,7 @@ void SteeredEngine::hold_piece(Interval steps, std::vector<Spike>& record) {
   std::ranges::copy(std::span(held_).subspan(held), std::back_inserter(fired_));
   std::ranges::copy_if(std::span(held_).subspan(held), std::back_inserter(record),
                        [&](Spike spike) { return is_recorded(model(), spike.source); });
-  std::ranges::copy_if(samples, std::back_inserter(samples_),
-                       [&](const Sample& each) { return windows.is_within_own(each); });
+  held_samples_.insert(held_samples_.end(), samples.begin(), samples.end());
   if (steps.last > events_after_) {
     outbound_.add(std::span(record).subspan(spikes), samples);
     outbound_.add_fired(std::span(held_).subspan(held), engine().own_placement(), first_);
@@ -490,6 +485,7 @@ Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {
                                          [&](Spike spike) { return spike.step <= steps.last; });
   const Ballot tally = engine().pass(steps, std::span(held_.begin(), end), ballot);
   held_.erase(held_.begin(), end);
+  pass_held_samples(steps.last);
   // What a weight_recorder sees of held spikes goes with the next advance. A recovery may send that twice.
   const std::size_t samples = samples_.size();
   balanced_.take_samples(samples_);
@@ -499,6 +495,19 @@ Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {
   }
   passed_ = steps.last;
   return tally;
+}
+
+void SteeredEngine::pass_held_samples(Step last) {
+  const auto later =
+      std::ranges::stable_partition(held_samples_, [&](const Sample& each) { return each.step <= last; });
+  if (later.begin() == held_samples_.begin()) return;
+  std::map<std::uint32_t, const sim::Recorder*> recorders;
+  for (const sim::Recorder& each : model().recorders) recorders[each.id] = &each;
+  std::copy_if(held_samples_.begin(), later.begin(), std::back_inserter(samples_), [&](const Sample& each) {
+    const sim::Recorder* recorder = recorders[each.recorder];
+    return recorder != nullptr && recorder->samples_in(each.step);
+  });
+  held_samples_.erase(held_samples_.begin(), later.begin());
 }
 
 void SteeredEngine::send_events() {

@@ -118,6 +118,8 @@ class SteeredEngine final : public Simulation, private Replayer {
   Ballot advance_piece(Interval steps, Ballot ballot, std::vector<Spike>& record);
   void hold_piece(Interval steps, std::vector<Spike>& record);
   Ballot pass_piece(Interval steps, Ballot ballot);
+  /// Keeps those up to that step which lie in their multimeters' present windows.
+  void pass_held_samples(Step last);
   void send_events();
   void share_stop();
   void secure_log(bool checks_all);
@@ -143,6 +145,7 @@ class SteeredEngine final : public Simulation, private Replayer {
   sim::Advance goal_;
   Step events_after_ = max_step;
   Step final_step_ = max_step;
+  std::vector<Sample> held_samples_;
   std::vector<Sample> samples_;                           // for the record
   Totals earlier_totals_;                                 // of the engines that edits have replaced
   Totals loaded_totals_;                                  // this rank's share

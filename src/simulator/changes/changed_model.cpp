@@ -14,6 +14,7 @@
 #include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/document/document_difference.hpp"
+#include "simulator/model/sections/listed_draws.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/packed.hpp"
 #include "simulator/model/values/values.hpp"
@@ -89,6 +90,8 @@ void apply(toml::table& edit, toml::table& document) {
     if (!merged.empty()) document.insert(kind, std::move(merged));
   }
   for (const Table& values : table.tables("values")) apply_values(values, document);
+  for (toml::table* draws : sections_of(edit, listed_draws_key))
+    document.insert_or_assign(listed_draws_key, std::move(*draws));
 }
 
 /// A changed generator's new stimulus comes last, and takes the name from the one that has ended.

@@ -14,6 +14,7 @@
 #include "simulator/model/document/document.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/gain.hpp"
+#include "simulator/model/sections/listed_draws.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/synapse_values.hpp"
 #include "simulator/model/values/values.hpp"
@@ -56,6 +57,7 @@ bool take_values(Population given, Population& population) {
   });
   population.recorded = given.recorded;
   population.silent = std::move(given.silent);
+  population.frozen = std::move(given.frozen);
   population.parameters = std::move(given.parameters);
   population.port_parameters = std::move(given.port_parameters);
   population.origin = std::move(given.origin);
@@ -148,7 +150,8 @@ Edit::Edit(const Model& unedited, ByteView text)
   const Model& model = sections_->model;
   const Table& table = sections_->table;
   table.allow_only({"order", "restart", "synapse_type", "synapse_values", "population", "projection",
-                    "stimulus", "recorder", "values", "state", "ending", "variants", "weights"});
+                    "stimulus", "recorder", "values", "state", "ending", "variants", "weights",
+                    listed_draws_key});
   for_each_ending(table, model.stimuli.size(), [&](std::size_t at, const Table& ending) {
     const Step stop = read_window(ending, model.step_ms).second;
     if (stop < model.stimuli[at].settings.start) ending.get("stop").must_be("at least start");
@@ -172,8 +175,9 @@ Edit::~Edit() = default;
 // harmful.
 bool Edit::leaves_learning() const {
   const auto has_only_harmless = [](const toml::table& sections) {
-    static const std::set<std::string_view> harmless = {
-        "order", "stimulus", "ending", "variants", "recorder", "population", "values", "state", "restart"};
+    static const std::set<std::string_view> harmless = {"order",    "stimulus",      "ending", "variants",
+                                                        "recorder", "population",    "values", "state",
+                                                        "restart",  listed_draws_key};
     for (const auto& [kind, given] : sections) {
       if (!harmless.contains(kind.str())) return false;
     }

@@ -58,6 +58,8 @@ struct Population {
   std::uint32_t recorded = 0;                        ///< The first so many neurons.
   /// For each neuron, whether its spikes are dropped as soon as they are fired. Empty if none's are.
   std::vector<bool> silent;
+  /// Likewise. A frozen neuron makes no steps: it keeps its state, drops its input, and never fires.
+  std::vector<bool> frozen;
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
   Port ports = 1;
@@ -320,6 +322,10 @@ inline std::optional<SourceId> neuron_with_id(const Model& model, std::uint64_t 
 
 inline bool has_silent_neurons(const Model& model) {
   return std::ranges::any_of(model.populations, [](const Population& each) { return !each.silent.empty(); });
+}
+
+inline bool is_frozen(const Population& population, SourceId neuron) {
+  return !population.frozen.empty() && population.frozen[neuron - population.neurons.first];
 }
 
 inline bool is_silent(const Model& model, SourceId neuron) {

@@ -2,6 +2,7 @@
 
 #include "simulator/dynamics/learning/broken_weight.hpp"
 #include "simulator/dynamics/learning/normalizer.hpp"
+#include "simulator/dynamics/learning/visits.hpp"
 
 namespace spikemux::sim::reference {
 
@@ -65,13 +66,18 @@ Learned Network::drifted(const Synapse& synapse, const SynapseState& state, Step
                       synapse.delay, learned, modulator_of(present_type(synapse.type)).value().range);
 }
 
+Learned Network::for_script(const Synapse& synapse, const SynapseState& state) {
+  const Step step = scripts_step(present_type(synapse.type), *modulations_.find(synapse.type), state.trace);
+  return drifted(synapse, state, 0, step, {state.weight, *adjacency_.own_of(state)});
+}
+
 void Network::lead_to(Learned wanted, const SynapseTypeSpec& type, const Synapse& synapse,
                       SynapseState& state) {
   const Modulation& modulation = *modulations_.find(synapse.type);
   const auto to_present = [&](Learned stored, WeightRange range) {
-    return stdp_.value().drift(type, modulation, state.trace,
-                               std::max(state.trace.last_step, modulation.first()), now_, synapse.target,
-                               synapse.delay, stored, range);
+    return stdp_.value().drift(
+        type, modulation, state.trace, std::max(state.trace.last_step, modulation.first()),
+        scripts_step(type, modulation, state.trace), synapse.target, synapse.delay, stored, range);
   };
   double& own = *adjacency_.own_of(state);
   const Learned stored =
@@ -85,28 +91,28 @@ double Network::present_weight(const Synapse& synapse, const SynapseState& state
   return drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}).weight;
 }
 
-void Network::catch_up(SynapseType type, Modulation& modulation) {
+void Network::catch_up(SynapseType type, Modulation& modulation, Step step) {
   for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
     if (synapse.type != type) return;
     double& own = *adjacency_.own_of(state);
-    const Learned learned = drifted(synapse, state, 0, passed_, {state.weight, own});
+    const Learned learned = drifted(synapse, state, 0, step, {state.weight, own});
     state.weight = learned.weight;
     own = learned.own;
   });
-  modulation.forget_until(passed_);
+  modulation.forget_until(step);
 }
 
 void Network::settle(SynapseType changed, const SynapseTypeSpec* renewed) {
   for (auto& [type, modulation] : modulations_) {
     if (type != changed) continue;
-    if (modulation.first() < passed_) catch_up(type, modulation);
+    if (const Step step = settled_step(present_type(type), modulation, passed_); modulation.first() < step)
+      catch_up(type, modulation, step);
     std::vector<Learned> present;
     for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
-      if (synapse.type == changed)
-        present.push_back(drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)}));
+      if (synapse.type == changed) present.push_back(for_script(synapse, state));
     });
     const SynapseTypeSpec& spec = renewed != nullptr ? *renewed : present_type(type);
-    modulation.spare_until_last(modulator_of(spec).value().range);
+    modulation.spare_until(scripts_step(spec, modulation), modulator_of(spec).value().range);
     modulation.revise(present_type(type), spec, model_.step_ms);
     auto wanted = present.begin();
     for_each_state([&](SourceId /*source*/, const Synapse& synapse, SynapseState& state) {
@@ -120,7 +126,7 @@ void Network::pass_until(Step step) {
     ++passed_;
     for (auto& [type, modulation] : modulations_) {
       if (Modulation::next_catch_up(model_.synapse_types[type], passed_) == passed_)
-        catch_up(type, modulation);
+        catch_up(type, modulation, passed_);
     }
     for (SynapseType type = 0; const SynapseTypeSpec& spec : model_.synapse_types) {
       if (spec.normalization && spec.normalization->has_round_in(passed_)) normalize(type);

@@ -62,7 +62,9 @@ class Network {
   void deliver(Spike spike, std::vector<WeightEvent>* recorded);
   void normalize(SynapseType type);
   /// Takes the type's synapses to the step that has passed.
-  void catch_up(SynapseType type, Modulation& modulation);
+  void catch_up(SynapseType type, Modulation& modulation, Step step);
+  /// As of scripts_step().
+  Learned for_script(const Synapse& synapse, const SynapseState& state);
   Learned drifted(const Synapse& synapse, const SynapseState& state, Step from, Step to,
                   Learned learned) const;
   /// Stores what makes a synapse of that type `wanted` in the present.

@@ -47,14 +47,14 @@ void Network::find_own_models() {
 
 void Network::set_weights(WeightEdit& edit) {
   settle(edit.choice().type);
-  for_each_chosen(
-      edit.choice(), [&](SourceId source, SourceId target, const Synapse& synapse, SynapseState& state) {
-        const LearnedWeight key = {source, target, adjacency_.port_of(synapse)};
-        if (modulations_.find(synapse.type) == nullptr) return edit.apply(key, state.weight);
-        Learned wanted = drifted(synapse, state, 0, now_, {state.weight, *adjacency_.own_of(state)});
-        edit.apply(key, wanted.weight);
-        lead_to(wanted, present_type(synapse.type), synapse, state);
-      });
+  for_each_chosen(edit.choice(),
+                  [&](SourceId source, SourceId target, const Synapse& synapse, SynapseState& state) {
+                    const LearnedWeight key = {source, target, adjacency_.port_of(synapse)};
+                    if (modulations_.find(synapse.type) == nullptr) return edit.apply(key, state.weight);
+                    Learned wanted = for_script(synapse, state);
+                    edit.apply(key, wanted.weight);
+                    lead_to(wanted, present_type(synapse.type), synapse, state);
+                  });
 }
 
 void Network::take_over(Network& old, const Renewal& renewal, std::span<const Spike> recent) {

@@ -107,7 +107,8 @@ Neurons::Neurons(const Model& model, const Subset& subset)
     const std::vector<SourceId> neurons = subset.within(population.neurons);
     if (neurons.empty()) continue;
     for (const NeuronSetup& setup : set_up_neurons(model, population, neurons)) {
-      neurons_.push_back({setup, population.shape(), subset[neurons_.size()]});
+      neurons_.push_back({setup, population.shape(), subset[neurons_.size()],
+                          is_frozen(population, subset[neurons_.size()])});
     }
   }
 }
@@ -137,6 +138,7 @@ Spike Neurons::advance(Step step, std::span<const Input> network, double limit, 
   const std::span<const StimulusInput> stimulated = stimuli_.input_at(step);
   for (SourceId id = 0; id < neurons_.size(); ++id) {
     Neuron& neuron = neurons_[id];
+    if (neuron.is_frozen) continue;
     const NeuronModel& model = *neuron.shape.model;
     for (Port port = 0; port < neuron.shape.ports; ++port) {
       const Input sums = network[port * neurons_.size() + id];

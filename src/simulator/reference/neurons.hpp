@@ -28,6 +28,7 @@ class Neurons {
   struct Neuron : NeuronSetup {
     NeuronShape shape;
     SourceId number;  ///< In the model.
+    bool is_frozen;
   };
 
   std::vector<Neuron> neurons_;

@@ -32,12 +32,15 @@ Recorders::Recorders(const Model& model, const InputGrid& grid, Network& network
   }
 }
 
-std::span<const Sample> Recorders::sample(Step step) {
+std::span<const Sample> Recorders::sample(Step step, bool is_held) {
   samples_.clear();
   for (std::size_t position = 0; position < model_.recorders.size(); ++position) {
     const Recorder& recorder = model_.recorders[position];
     if (std::holds_alternative<WeightRecorder>(recorder.model)) continue;
-    if (step % recorder.interval != 0 || step <= recorder.start || step > recorder.stop) continue;
+    const bool is_open = recorder.start < step && step <= recorder.stop;
+    if (step % recorder.interval != 0 ||
+        !(is_open || (is_held && std::holds_alternative<Multimeter>(recorder.model))))
+      continue;
     for (std::size_t nth = 0; nth < recorder.neurons.size(); ++nth) {
       const SourceId neuron = recorder.neurons[nth];
       std::uint32_t index = 0;

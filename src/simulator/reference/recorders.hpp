@@ -14,7 +14,8 @@ class Recorders {
   Recorders(const Model& model, const InputGrid& grid, Network& network);
 
   /// After the step's spikes were delivered. Sorted, and valid until the next call.
-  std::span<const Sample> sample(Step step);
+  std::span<const Sample> sample(Step step,
+                                 bool is_held = false);  ///< If it is held, multimeters ignore their windows.
 
  private:
   const Model& model_;

@@ -29,13 +29,15 @@ class Course {
     std::ranges::copy_if(fired, std::back_inserter(own.spikes),
                          [&](Spike spike) { return is_recorded(model(), spike.source); });
     if (step <= goal_.passed) pass_held(step);  // which may replace the network
-    std::ranges::copy(recorders_->sample(step), std::back_inserter(own.samples));
+    const bool is_held = step > goal_.passed;
+    std::ranges::copy(recorders_->sample(step, is_held),
+                      std::back_inserter(is_held ? held_samples_ : own.samples));
     if (step == goal_.last) {
       follow_log();
       if (goal_.is_release()) wake_by(step, model());
     }
     if (step <= goal_.passed || step == model().last_step) pass_held(step);
-    if (held_.empty()) hand_over(record);
+    if (held_.empty() && held_samples_.empty()) hand_over(record);
   }
 
  private:
@@ -82,6 +84,11 @@ class Course {
       recent_.insert(recent_.end(), held_.begin(), held_.end());
     }
     held_.clear();
+    for (const Sample& each : std::exchange(held_samples_, {})) {  // They meet the windows of this time.
+      const auto recorder = std::ranges::find(model().recorders, each.recorder, &Recorder::id);
+      if (recorder != model().recorders.end() && recorder->samples_in(each.step))
+        unrecorded_[each.step - unrecorded_.front().step].samples.push_back(each);
+    }
     if (now < model().dormant_until) return;
     Model woken = model();
     wake_projections(woken);
@@ -132,6 +139,7 @@ class Course {
   std::unique_ptr<reference::Recorders> recorders_;
   Advance goal_;
   std::vector<Spike> held_;
+  std::vector<Sample> held_samples_;
   std::vector<Spike> recent_;  // passed, and perhaps still on their way
   std::vector<Unrecorded> unrecorded_;
   std::vector<WeightEvent> events_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
+#include "simulator/dynamics/learning/visits.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 
 namespace spikemux::sim::reference {
@@ -60,6 +61,10 @@ Learned Stdp::learn(const SynapseTypeSpec& type, const Modulation* modulation, c
     const WeightRange range = modulator_of(type).value().range;
     synapse = drift(type, *modulation, trace, from, step, target, delay, synapse, range);
     synapse.weight = modulation->delivered(synapse.weight, step);
+    if (type.visits) {
+      synapse = VisitsPairings(type, step_ms_, *modulation)
+                    .added(synapse, trace, step, delay, spikes_[target], &PastSpike::step);
+    }
   }
   visit_pair_stdp(type, [&](const auto& rule) {
     synapse.weight = learn_by(rule, trace, step, target, delay, synapse.weight);

@@ -4,8 +4,7 @@ namespace spikemux::sim {
 
 ModulatedReplayer::ModulatedReplayer(const Model& model, const Modulation& modulation,
                                      const ReplayTargets& targets, const PartSpikes& spikes, SynapseType type)
-    : modulation_(modulation),
-      targets_(targets),
+    : targets_(targets),
       spikes_(spikes),
       type_(type),
       rule_(declared_state(targets.type(type)).value(), model.step_ms),
@@ -44,7 +43,7 @@ Learned ModulatedReplayer::replay(std::uint32_t position, Step delay, Learned sy
     }
     if (!is_spike) break;
     synapse = catching_up_.between(std::exchange(from, passage.step), passage.step, ends, synapse);
-    synapse.weight = modulation_.delivered(synapse.weight, passage.step);
+    synapse = catching_up_.at_delivery(ends, passage.step, synapse);
     const double now = static_cast<double>(passage.step) - delay;
     while (gap->end < now) ++gap;
     AtSourceSpike seen = passage.seen;

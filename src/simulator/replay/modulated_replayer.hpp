@@ -32,7 +32,6 @@ class ModulatedReplayer {
   void list_passages(SourceId source, SourceTrace trace);
   Learned replay(std::uint32_t position, Step delay, Learned synapse) const;
 
-  const Modulation& modulation_;
   const ReplayTargets& targets_;
   const PartSpikes& spikes_;
   SynapseType type_;

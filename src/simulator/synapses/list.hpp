@@ -55,12 +55,19 @@ struct IndividualParameter {
   double largest = 0;  ///< By magnitude, of the type's value and all synapses'.
 };
 
+/// When NEST's volume_transmitter brings its synapses up to date: at the end of every so many slices.
+struct Visits {
+  Step slice = 1;
+  std::uint32_t deliver_interval = 1;
+};
+
 /// A model with its parameters' values, under the user's name.
 struct SynapseTypeSpec {
   /// With the parameters that hold in that step, and no schedule.
   SynapseTypeSpec in_step(Step step) const {
     // The binding fails to compile once a member is added, which would have to be copied here.
-    const auto& [its_name, first_model, phases, rounds, its_transmitter, parameters, silent] = *this;
+    const auto& [its_name, first_model, phases, rounds, its_transmitter, parameters, silent, its_visits] =
+        *this;
     const auto next = std::ranges::lower_bound(phases, step, {}, &RulePhase::start);
     return {its_name,
             next == phases.begin() ? first_model : next[-1].model,
@@ -68,7 +75,8 @@ struct SynapseTypeSpec {
             rounds,
             its_transmitter,
             parameters,
-            silent};
+            silent,
+            its_visits};
   }
 
   /// The first step from `first` on that has a round of normalization, or ends a phase. Past max_step if
@@ -89,6 +97,7 @@ struct SynapseTypeSpec {
   std::vector<IndividualParameter> individual = {};
   bool is_silent =
       false;  ///< Only if it is plastic. Its synapses change as ever, but their targets get nothing.
+  std::optional<Visits> visits = {};  ///< Only of a stdp_dopamine_synapse, which then acts as in NEST.
 };
 
 /// Each built-in model with its defaults.

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from earlier import ACCEPT, DATA, DOUBT, manifest_of
+from earlier import ACCEPT, DATA, manifest_of
 
 REASON = "shifted the dopamine weights"
 LONGER = ("--duration", 60)
@@ -29,5 +29,8 @@ def test_a_touched_run_can_be_read_and_goes_on_only_when_accepted(lab, name):
 
 
 @pytest.mark.parametrize("name", ["unchanged", "unchanged-branch"])
-def test_a_run_whose_script_changed_nothing_goes_on_unasked(lab, name):
-    assert DOUBT not in lab.call("resume", name, *LONGER).stderr
+def test_a_run_whose_script_changed_nothing_lacks_only_nests_visits(lab, name):
+    lab.call("resume", name, *LONGER, expect=2)
+    lab.call("resume", name, *LONGER, ACCEPT)
+    reasons = manifest_of(lab.path / name)["earlier_results"]
+    assert reasons.endswith("NEST makes twice") and ";" not in reasons

@@ -70,6 +70,9 @@ class DefinedUpdate {
       hn::Store(hn::IfThenElseZero(hn::FirstN(d, std::min(lanes, size_ - lane)), hn::Set(d, 1)), d,
                 column_of(Own::is_neuron) + lane);
     }
+    for (const std::uint32_t place : output_.frozen) {
+      if (place >= first_ && place < first_ + size_) column_of(Own::is_neuron)[place - first_] = 0;
+    }
     for (std::size_t lane = 0; reads(Own::neuron_number) && lane < padded(size_); ++lane)
       column_of(Own::neuron_number)[lane] = output_.neurons[first_ + std::min(lane, size_ - 1)];
   }

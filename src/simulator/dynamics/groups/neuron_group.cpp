@@ -56,6 +56,44 @@ bool concerns(const Model& model, const Renewal& renewal, std::span<const Source
                      [&](const auto& entry) { return std::ranges::binary_search(neurons, entry.first); });
 }
 
+/// Their places.
+std::vector<std::uint32_t> frozen_among(const Model& model, std::span<const SourceId> neurons) {
+  std::vector<std::uint32_t> places;
+  for (std::uint32_t place = 0; place < neurons.size();) {
+    const Population& population = population_of(model, neurons[place]);
+    const auto end = static_cast<std::uint32_t>(place + run_size(population, neurons.subspan(place)));
+    for (; !population.frozen.empty() && place < end; ++place) {
+      if (is_frozen(population, neurons[place])) places.push_back(place);
+    }
+    place = end;
+  }
+  return places;
+}
+
+/// A kernel takes whole vectors through the steps, so what it does to frozen neurons is undone.
+void advance(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output) {
+  const SubgroupKernel kernel = kernel_for(subgroup, input.ports[0].drive);
+  if (output.frozen.empty()) return kernel(subgroup, input, output);
+  std::vector<double> kept;
+  kept.reserve(output.frozen.size() * subgroup.variables);
+  for (const std::uint32_t place : output.frozen) {
+    for (std::size_t each = 0; each < subgroup.variables; ++each) kept.push_back(subgroup.at(place, each));
+    // A held potential costs no solver's time, whatever the input.
+    if (subgroup.variables > 0) subgroup.at(place, variable::refractory_until) = max_step;
+  }
+  const auto earlier_spikes = std::ssize(output.fired);
+  kernel(subgroup, input, output);
+  for (auto value = kept.begin(); const std::uint32_t place : output.frozen) {
+    for (std::size_t each = 0; each < subgroup.variables; ++each) subgroup.at(place, each) = *value++;
+  }
+  const auto is_of_frozen = [&](Spike spike) {
+    return std::ranges::binary_search(output.frozen, spike.source, {},
+                                      [&](std::uint32_t place) { return output.neurons[place]; });
+  };
+  output.fired.erase(std::remove_if(output.fired.begin() + earlier_spikes, output.fired.end(), is_of_frozen),
+                     output.fired.end());
+}
+
 bool varies(const NeuronValue& value) {
   const auto* distribution = std::get_if<Distribution>(&value);
   return distribution == nullptr || distribution->kind != Distribution::Kind::constant;
@@ -96,7 +134,8 @@ class NeuronGroup::Impl {
       const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
       parts_.push_back({first, 0, Subgroup(shape, setups, numbers),
-                        samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
+                        samples_ != nullptr ? Probes(*samples_, neurons) : Probes(),
+                        frozen_among(model_, neurons)});
       ports = std::max(ports, shape.ports);
     }
     take_numbers(numbers);
@@ -115,6 +154,7 @@ class NeuronGroup::Impl {
         Subgroup& subgroup = part.subgroup;
         if (is_renewed(part)) {
           subgroup = Subgroup(subgroup.shape, set_up_again(part, renewal), numbers);
+          part.frozen = frozen_among(model_, neurons_of(part));
         } else {
           numbers.insert(numbers.end(), subgroup.numbers, subgroup.numbers + subgroup.number_count());
         }
@@ -193,6 +233,7 @@ class NeuronGroup::Impl {
     std::size_t first_drive;
     Subgroup subgroup;
     Probes probes;
+    std::vector<std::uint32_t> frozen;
   };
 
   std::span<const SourceId> neurons_of(const Part& part) const {
@@ -282,7 +323,7 @@ class NeuronGroup::Impl {
     Spike overflow;
     for (Part& part : parts_) {
       if (!stays_cached_) prefetch_drive(part.first_drive + part.subgroup.shape.ports, interval);
-      update(part, interval, input, {&neurons_[part.first], fired, overflow});
+      update(part, interval, input, {&neurons_[part.first], fired, overflow, part.frozen});
     }
     drawn_ahead_ = 0;
     return overflow;
@@ -301,7 +342,7 @@ class NeuronGroup::Impl {
                            steps, ports.size() == 1 && !stays_cached_ ? &scratch : nullptr)};
         steps.last = first + ports[port].drive.steps - 1;
       }
-      kernel_for(part.subgroup, ports[0].drive)(part.subgroup, {rest.first(steps.steps()), ports}, output);
+      advance(part.subgroup, {rest.first(steps.steps()), ports}, output);
       if (!part.probes.empty()) part.probes.sample(part.subgroup, drives_[part.first_drive], steps.last);
       rest = rest.subspan(steps.steps());
     }

@@ -68,6 +68,7 @@ struct SubgroupOutput {
   const SourceId* neurons;  ///< The subgroup's.
   std::vector<Spike>& fired;
   Spike& overflow;  ///< Lowered to any step and neuron whose input reaches the limit. Step 0 means none.
+  std::span<const std::uint32_t> frozen = {};  ///< Ascending places. Their results do not count.
 };
 
 using SubgroupKernel = void (*)(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output);

@@ -91,6 +91,8 @@ HWY_INLINE Mask are_exact(V excitatory, V inhibitory, V limit) {
 /// Bit i stands for the subgroup's neuron first + i.
 HWY_NOINLINE inline void note_overflow(std::uint32_t bits, std::size_t first, double step,
                                        const SubgroupOutput& output) {
+  while (bits != 0 && std::ranges::binary_search(output.frozen, first + std::countr_zero(bits)))
+    bits &= bits - 1;
   if (bits == 0) return;
   const Spike where = {static_cast<Step>(step), output.neurons[first + std::countr_zero(bits)]};
   if (output.overflow.step == 0 || where < output.overflow) output.overflow = where;

@@ -11,11 +11,24 @@ CatchingUp::CatchingUp(const SynapseTypeSpec& type, double step_ms, const Modula
       rule_(declared_state(type).value(), step_ms),
       range_(rule_.state.modulator.value().range),
       modulation_(modulation),
-      history_(history.impl()) {}
+      history_(history.impl()) {
+  if (type.visits) visits_.emplace(type, step_ms, modulation);
+}
+
+Learned CatchingUp::for_script(const Ends& ends, Learned stored, WeightRange range) const {
+  return between(stored_step(ends.source), scripts_step(type_, modulation_, ends.source), ends, stored,
+                 range);
+}
+
+Learned CatchingUp::at_delivery(const Ends& ends, Step step, Learned synapse) const {
+  synapse.weight = modulation_.delivered(synapse.weight, step);
+  if (!visits_) return synapse;
+  return visits_->added(synapse, ends.source, step, ends.delay, history_.past[ends.target].steps);
+}
 
 Learned CatchingUp::leading_to(Learned wanted, const Ends& ends, Learned stored) const {
   return sim::leading_to(wanted, stored, range_, [&](Learned synapse, WeightRange range) {
-    return between(stored_step(ends.source), modulation_.last(), ends, synapse, range);
+    return for_script(ends, synapse, range);
   });
 }
 

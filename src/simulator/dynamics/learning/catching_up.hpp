@@ -5,6 +5,7 @@
 #include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/rule_columns.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
+#include "simulator/dynamics/learning/visits.hpp"
 
 namespace spikemux::sim {
 
@@ -37,15 +38,19 @@ class CatchingUp {
   Learned between(Step from, Step to, const Ends& ends, Learned synapse) const {
     return between(from, to, ends, synapse, range_);
   }
-  Learned present(const Ends& ends, Learned stored) const {
-    return between(stored_step(ends.source), modulation_.last(), ends, stored);
-  }
+  /// As of scripts_step().
+  Learned for_script(const Ends& ends, Learned stored) const { return for_script(ends, stored, range_); }
   /// See the free function.
   Learned leading_to(Learned wanted, const Ends& ends, Learned stored) const;
   /// A stored synapse's weight after the modulation's last step.
-  double present_weight(const Ends& ends, Learned stored) const { return present(ends, stored).weight; }
+  double present_weight(const Ends& ends, Learned stored) const {
+    return between(stored_step(ends.source), modulation_.last(), ends, stored).weight;
+  }
+  /// For a synapse that has reached its source's next spike, in `step`.
+  Learned at_delivery(const Ends& ends, Step step, Learned synapse) const;
 
  private:
+  Learned for_script(const Ends& ends, Learned stored, WeightRange range) const;
   Learned between(Step from, Step to, const Ends& ends, Learned synapse, WeightRange range) const;
 
   const SynapseTypeSpec& type_;
@@ -53,6 +58,7 @@ class CatchingUp {
   WeightRange range_;
   const Modulation& modulation_;
   const SpikeHistory::Impl& history_;
+  std::optional<VisitsPairings> visits_;
 };
 
 }  // namespace spikemux::sim

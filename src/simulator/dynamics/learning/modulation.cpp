@@ -95,6 +95,15 @@ void Modulation::revise(const SynapseTypeSpec& type, const SynapseTypeSpec& rene
   }
 }
 
+double Modulation::foreseen_integral(const DeclaredModulator& rule, double step_ms, Step step,
+                                     double time_ms) const {
+  const Point &after = points_[step - first_], &previous = points_[step - first_ - 1];
+  const Point before = after.segment == previous.segment ? previous : Point();
+  const StepFactors one(rule, step_ms);
+  const double level = ((after.integral - before.integral) / before.decay + one.of_baseline) / one.of_level;
+  return StepFactors(rule, time_ms).gain(level * one.level_decay);
+}
+
 void Modulation::add_step(double gain, double own_decay) {
   const bool turns = gain != 0 && std::exchange(is_falling_, gain < 0) != (gain < 0);
   const bool begins_segment = turns || points_.back().decay < least_decay;

@@ -58,18 +58,22 @@ class Modulation {
   void extend(const SynapseTypeSpec& type, double step_ms, std::span<const std::uint64_t> counts);
   /// Once all synapses are caught up to that step.
   void forget_until(Step step);
-  /// A script's weights are those of last(), and the way to one may lead beyond a bound. So a marked() weight
-  /// is not clipped before that step, except at its source's spike. Until then `range` holds, also in a
-  /// branch. Returns whether that step is new.
-  bool spare_until_last(WeightRange range) {
+  /// A script's weights are those of some `step`, and the way to one may lead beyond a bound. So a marked()
+  /// weight is not clipped before that step, except at its source's spike. Until then `range` holds, also in
+  /// a branch. Returns whether that step is new.
+  bool spare_until(Step step, WeightRange range) {
     spared_range_ = range;
-    return std::exchange(spared_until_, last()) != last();
+    return std::exchange(spared_until_, step) != step;
   }
   /// The weight at its source's spike, to which it has been advanced.
   double delivered(double stored, Step step) const;
   /// Gives the steps from first() on the parameters of `renewed`. NEST delivers their spikes after a script's
   /// change, and works the level out backwards from the present for them.
   void revise(const SynapseTypeSpec& type, const SynapseTypeSpec& renewed, double step_ms);
+
+  /// What an own trace of 1 adds to a weight in so much time after `step`, if the transmitter fires no more
+  /// from that step on. The step is after first().
+  double foreseen_integral(const DeclaredModulator& rule, double step_ms, Step step, double time_ms) const;
 
   /// Takes a synapse through the time after step `from`, up to step `to`, if that is later.
   void advance(Learned& synapse, Step from, Step to, WeightRange range) const {

@@ -2,6 +2,7 @@
 //
 #include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/rule_changes.hpp"
+#include "simulator/dynamics/learning/visits.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/learning/rule_changes.cpp"
@@ -291,6 +292,22 @@ class RulePass {
     }
   }
 
+  /// Only the few synapses whose target has a spike on its way can have any. Own values rule out row vectors.
+  HWY_NOINLINE void add_visits_pairings(std::size_t first, std::size_t size) {
+    const VisitsPairings pairings(*batch_.synapses.type, work_.step_ms, *modulation_);
+    for (std::size_t i = 0; i < size; ++i) {
+      const std::size_t target = target_of(work_.entries[first + i]);
+      const std::int32_t now = work_.nows[first + i];
+      if (work_.history.newest[target].step <= now) continue;
+      const std::size_t row = row_of(work_.keys[first + i]);
+      const Learned synapse =
+          pairings.added({columns_.weights[i], columns_.owns[i]}, batch_.source_traces[row], step_of(row),
+                         step_of(row) - now, work_.history.past[target].steps);
+      columns_.weights[i] = synapse.weight;
+      columns_.owns[i] = synapse.own;
+    }
+  }
+
   HWY_NOINLINE void pass_source_spikes(std::size_t first, std::size_t size) {
     work_.fetch_some();
     for (std::size_t i = 0; i < size; i += lanes) {
@@ -308,6 +325,7 @@ class RulePass {
       for (std::size_t i = 0; i < size; i += lanes)
         hn::Store(hn::Max(hn::Load(d, &froms[i]), hn::Load(d, &room_.steps[first + i])), d, &froms[i]);
       advance(froms, tos, size, true);
+      if (batch_.synapses.type->visits) add_visits_pairings(first, size);
     }
     columns_.pass_source_spikes(*batch_.synapses.type, size);
 #if HWY_TARGET <= HWY_AVX3

@@ -52,6 +52,8 @@ Neurons::Neurons(Network& network, Workers& workers, PortInputs& input)
   const Model& model = network.model();
   if (std::ranges::any_of(model.synapse_types, learns))
     history_ = std::make_unique<SpikeHistory>(model, network.share().neurons());
+  has_visits_ =
+      std::ranges::any_of(model.synapse_types, [](const auto& each) { return each.visits.has_value(); });
   workers_.resize(workers.size(), {TraceBatch(model.step_ms)});
   deal_tiles();
   const bool stay_cached = network.share().size() <= workers.size() * most_cached_neurons;
@@ -114,6 +116,8 @@ void Neurons::update(Worker worker, Interval interval, bool are_held) {
   input_.advance_to(worker, interval.last);
   if (!are_held) note_sent(worker, results.fired, interval.last);
   workers_[worker].lacks_history = history_ != nullptr;
+  // Their deliveries look at spikes that are still on their way. None of those overlaps with this update.
+  if (has_visits_) complete_history(worker);
 }
 
 void Neurons::complete_history(Worker worker) {

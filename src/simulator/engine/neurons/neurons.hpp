@@ -81,6 +81,7 @@ class Neurons {
   SourceTraces traces_;
   SpikesInFlight in_flight_;
   bool has_silent_ = has_silent_neurons(network_.model());
+  bool has_visits_ = false;
 };
 
 }  // namespace spikemux::sim

@@ -70,7 +70,7 @@ void visit_chosen(Network& network, Workers& workers, const SpikeHistory& histor
       return;
     }
     const CatchingUp::Ends ends = {network.trace_of(each.row_type, each.row), each.position, each.delay};
-    const Learned present = modulated->present(ends, learned_at(stored));
+    const Learned present = modulated->for_script(ends, learned_at(stored));
     Learned wanted = present;
     visit(worker, synapse, wanted.weight);
     if (wanted.weight != present.weight)

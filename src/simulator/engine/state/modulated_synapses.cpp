@@ -71,19 +71,21 @@ void settle_modulated(Network& network, Workers& workers, const SpikeHistory& hi
                       Step passed, const SynapseTypeSpec* renewed) {
   for (auto& [type, modulation] : network.modulations()) {
     if (type != changed) continue;
-    if (modulation.first() < passed) {
-      bring_forward(network, workers, history, type, passed);
-      modulation.forget_until(passed);
+    const SynapseTypeSpec& old = network.stores()[network.row_types().all_of(type).front()].type();
+    if (const Step step = settled_step(old, modulation, passed); modulation.first() < step) {
+      bring_forward(network, workers, history, type, step);
+      modulation.forget_until(step);
     }
     const Modulation old_course = modulation;
     const double step_ms = network.model().step_ms;
-    const SynapseTypeSpec& old = network.stores()[network.row_types().all_of(type).front()].type();
     const SynapseTypeSpec& spec = renewed != nullptr ? *renewed : old;
-    if (!modulation.spare_until_last(modulator_of(spec).value().range) && renewed == nullptr) continue;
+    if (!modulation.spare_until(scripts_step(spec, modulation), modulator_of(spec).value().range) &&
+        renewed == nullptr)
+      continue;
     modulation.revise(old, spec, step_ms);
     const CatchingUp before(old, step_ms, old_course, history), after(spec, step_ms, modulation, history);
     change_all(network, workers, type, [&](const CatchingUp::Ends& ends, Learned stored) {
-      return after.leading_to(before.present(ends, stored), ends, stored);
+      return after.leading_to(before.for_script(ends, stored), ends, stored);
     });
   }
 }

@@ -119,7 +119,7 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
       if (before != value || parameter.is_asked_for(documents))
         changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
     });
-    for (const char* key : {"schedule", "normalization", "individual", "silent"}) {
+    for (const char* key : {"schedule", "normalization", "individual", "silent", "visits"}) {
       const auto part_of = [&](const toml::table& document) {
         const toml::node* value = document["synapse_type"][type - 1][key].node();
         toml::table part;

@@ -99,6 +99,7 @@ class Digester {
     for (const IndividualParameter& each : type.individual)
       (*this)(std::string_view("individual"), each.name);
     if (type.is_silent) add(std::string_view("silent"));
+    if (type.visits) (*this)(std::string_view("visits"), type.visits->slice, type.visits->deliver_interval);
     for (const RulePhase& phase : type.schedule)
       (*this)(std::string_view("phase"), phase.start, SynapseTypeSpec{"", phase.model});
     if (const auto& n = type.normalization)
@@ -115,6 +116,8 @@ class Digester {
     if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
     if (!p.silent.empty())
       (*this)(std::string_view("silent"), std::vector<int>(p.silent.begin(), p.silent.end()));
+    if (!p.frozen.empty())
+      (*this)(std::string_view("frozen"), std::vector<int>(p.frozen.begin(), p.frozen.end()));
     if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
     if (p.old_first) (*this)(std::string_view("old_first"), *p.old_first);
   }

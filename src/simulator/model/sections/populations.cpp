@@ -246,15 +246,17 @@ std::uint32_t read_skipped_ids(const Table& table, NeuronRange neurons, const Mo
   return static_cast<std::uint32_t>(first_id - 1 - neurons.first);
 }
 
-std::vector<bool> read_silent(const Field& field, std::uint32_t size) {
-  std::vector<bool> silent;
-  if (!field.node().is_array()) {
-    silent.assign(size, field.flag());
+/// Empty if all are false.
+std::vector<bool> read_flags(const std::optional<Field>& field, std::uint32_t size) {
+  std::vector<bool> flags;
+  if (!field) return flags;
+  if (!field->node().is_array()) {
+    flags.assign(size, field->flag());
   } else {
-    for (const Field& each : field.elements()) silent.push_back(each.flag());
+    for (const Field& each : field->elements()) flags.push_back(each.flag());
   }
-  if (silent.size() != size) field.must_be(fmt::format("true, false, or an array of {} of those", size));
-  return std::find(silent.begin(), silent.end(), true) != silent.end() ? silent : std::vector<bool>();
+  if (flags.size() != size) field->must_be(fmt::format("true, false, or an array of {} of those", size));
+  return std::find(flags.begin(), flags.end(), true) != flags.end() ? flags : std::vector<bool>();
 }
 
 }  // namespace
@@ -278,7 +280,7 @@ void read_populations(const Table& document, ModelDraft& draft) {
   DefinedModels defined;
   for (const Table& table : tables) {
     table.allow_only({"name", "size", "first_id", "model", "record", "params", "stream",
-                      "tau_minus_at_spikes", "positions", "silent"});
+                      "tau_minus_at_spikes", "positions", "silent", "frozen"});
     draft.populations.declare(table.get("name"));
     Population population;
     population.name = table.get("name").text();
@@ -293,8 +295,8 @@ void read_populations(const Table& document, ModelDraft& draft) {
       population.model = read_neuron_model(model);
     }
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
-    if (const auto silent = table.find("silent"))
-      population.silent = read_silent(*silent, population.neurons.size);
+    population.silent = read_flags(table.find("silent"), population.neurons.size);
+    population.frozen = read_flags(table.find("frozen"), population.neurons.size);
     if (const auto positions = table.find("positions"))
       population.layer = read_positions(positions->table(), population, draft.model);
     read_parameters(table, population, draft.model);

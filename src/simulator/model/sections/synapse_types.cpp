@@ -3,6 +3,7 @@
 #include "simulator/model/sections/learning_protocol.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/nestml_source.hpp"
+#include "simulator/model/values/values.hpp"
 #include "simulator/nestml/synapse.hpp"
 #include "simulator/neurons/parrot_neuron.hpp"
 
@@ -83,6 +84,16 @@ SourceId read_transmitter(const Field& field, const ModelDraft& draft) {
   return *found;
 }
 
+Visits read_visits(const Field& field, const SynapseModel& model, double step_ms) {
+  if (!std::holds_alternative<StdpDopamineSynapse>(model))
+    field.refuse(fmt::format("only a {} has visits", StdpDopamineSynapse::name));
+  const Table table = field.table();
+  table.allow_only({"slice", "deliver_interval"});
+  const Step slice = read_time(table.get("slice"), step_ms);
+  if (slice == 0) table.get("slice").must_be("above 0");
+  return {slice, static_cast<std::uint32_t>(table.get("deliver_interval").whole_number(1, max_step))};
+}
+
 }  // namespace
 
 std::string_view broken_demand(double value, SynapseCondition condition) {
@@ -118,7 +129,7 @@ void read_synapse_types(const Table& document, ModelDraft& draft) {
       table.refuse(fmt::format("the limit is {} synapse types, with the built-in one", max_synapse_types));
     }
     table.allow_only({"name", "model", "copy_of", "params", "schedule", "normalization", "volume_transmitter",
-                      "individual", "silent"});
+                      "individual", "silent", "visits"});
     SynapseModel model = starting_point(table, draft);
     if (const auto params = table.find("params")) read_parameters(params->table(), model);
     draft.synapse_types.declare(table.get("name"));
@@ -128,6 +139,8 @@ void read_synapse_types(const Table& document, ModelDraft& draft) {
     types.back().is_silent = table.find("silent") && table.get("silent").flag();
     if (types.back().is_silent && !has_trace(types.back()))
       table.get("silent").refuse("only plastic synapses can be silent; give static ones the weight 0");
+    if (const auto visits = table.find("visits"))
+      types.back().visits = read_visits(*visits, model, draft.model.step_ms);
   }
 }
 
