@@ -498,16 +498,16 @@ Ballot SteeredEngine::pass_piece(Interval steps, Ballot ballot) {
 }
 
 void SteeredEngine::pass_held_samples(Step last) {
-  const auto later =
-      std::ranges::stable_partition(held_samples_, [&](const Sample& each) { return each.step <= last; });
-  if (later.begin() == held_samples_.begin()) return;
+  const auto later = std::stable_partition(held_samples_.begin(), held_samples_.end(),
+                                           [&](const Sample& each) { return each.step <= last; });
+  if (later == held_samples_.begin()) return;
   std::map<std::uint32_t, const sim::Recorder*> recorders;
   for (const sim::Recorder& each : model().recorders) recorders[each.id] = &each;
-  std::copy_if(held_samples_.begin(), later.begin(), std::back_inserter(samples_), [&](const Sample& each) {
+  std::copy_if(held_samples_.begin(), later, std::back_inserter(samples_), [&](const Sample& each) {
     const sim::Recorder* recorder = recorders[each.recorder];
     return recorder != nullptr && recorder->samples_in(each.step);
   });
-  held_samples_.erase(held_samples_.begin(), later.begin());
+  held_samples_.erase(held_samples_.begin(), later);
 }
 
 void SteeredEngine::send_events() {
