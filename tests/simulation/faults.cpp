@@ -77,7 +77,8 @@ void Faults::arm() {
 }
 
 void Faults::on_stage(Process& process, Stage stage) {
-  if (stage != Stage::send) onlooker_.note_activity();
+  // A run that stands still goes on renewing its record.
+  if (stage != Stage::send && !process.is_at_witness) onlooker_.note_activity();
   if (!cluster_.is_present(process)) return;
   if (stage == Stage::folder_sync && chance_.one_in(50)) {
     backups_.insert_or_assign(process.computer, process.volume->clone());

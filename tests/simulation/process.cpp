@@ -88,7 +88,7 @@ RunOptions Process::run_options() {
   options.witness.memory = briefing_.memory.get();
   options.witness.open = [this](const std::string& address, std::uint64_t key) {
     return around_.witnesses.open(
-        address, key, [this] { reach(Stage::rename); },
+        address, key, [this] { reach_witness(); },
         [this, address, key](ByteView content) {
           around_.on_swap(*this, {address, key}, content);
         });
@@ -140,6 +140,13 @@ std::optional<Liveness> Process::liveness() const {
 
 void Process::reach(Stage stage) {
   around_.on_stage(*this, stage);
+  timeline_.obey_faults();
+}
+
+void Process::reach_witness() {
+  is_at_witness = true;
+  around_.on_stage(*this, Stage::rename);
+  is_at_witness = false;
   timeline_.obey_faults();
 }
 

@@ -106,6 +106,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   // Set by faults.
   bool is_asked_to_stop = false;
   bool is_asked_to_move = false;
+  bool is_at_witness = false;  ///< Its present Stage::rename is a call of the witness.
   bool fails_next_write = false;
   bool is_superseded = false;  ///< A longer run has taken its folder over, and may be recomputing the record.
   Duration next_compute_delay{};
@@ -137,6 +138,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   void simulate(Communicator& communicator, Disk& disk);
   bool on_disk_step(DiskStep step, const char* operation, const Path& path);
   void reach(Stage stage);
+  void reach_witness();
 
   void on_connect() override;
   void on_compute(Interval interval) override;
