@@ -31,7 +31,7 @@ class Arrivals:
 
     def samples(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], Table]:
         """Their steps and columns."""
-        names, rows = self._by_recorder[recorder]
+        names, rows = self._of(recorder)
 
         def field(name: str) -> NDArray[Any]:  # NumPy picks whole records many times more slowly.
             return np.asarray(self._samples[name][rows]).reshape(-1, len(names))
@@ -43,7 +43,7 @@ class Arrivals:
 
     def pairs(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], ...]:
         """A weight_recorder's steps, targets, senders and weights. A recovery may have sent some twice."""
-        samples, rows = self._samples, self._by_recorder[recorder][1]
+        samples, rows = self._samples, self._of(recorder)[1]
         places = samples["step"][rows].astype(np.int64) << 32 | samples["neuron"][rows]
         order = np.argsort(places, kind="stable")  # Each rank's are in order, so this only merges them.
         order = order[slice(*places.searchsorted([first_step << 32, last_step + 1 << 32], sorter=order))]
@@ -55,15 +55,21 @@ class Arrivals:
         values, places = samples["value"], places[::2]  # An event is two samples in a row.
         return places >> 32, places & 0xFFFFFFFF, values[rows[::2]].astype(int), values[rows[1::2]]
 
+    def _of(self, recorder: str) -> tuple[list[str], NDArray[Any]]:
+        """Its quantities, and its samples' rows."""
+        at, (rows, firsts) = self._positions[recorder], self._sorted
+        return self._recorders[at].get("record_from", []), rows[firsts[at] : firsts[at + 1]]
+
     @cached_property
-    def _by_recorder(self) -> dict[str, tuple[list[str], NDArray[Any]]]:
+    def _positions(self) -> dict[str, int]:
+        return {each["name"]: at for at, each in enumerate(self._recorders)}
+
+    @cached_property
+    def _sorted(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The rows by recorder, and where each recorder's begin. Most sections may be closed long ago."""
         numbers = self._samples["recorder"]
-        ends = np.bincount(numbers, minlength=len(self._recorders)).cumsum()
-        rows = np.split(np.argsort(numbers, kind="stable"), ends[:-1])
-        return {
-            each["name"]: (each.get("record_from", []), own)
-            for each, own in zip(self._recorders, rows, strict=True)
-        }
+        counts = np.bincount(numbers, minlength=len(self._recorders))
+        return np.argsort(numbers, kind="stable"), np.append(0, counts.cumsum())
 
 
 def _joined(parts: list[NDArray[Any]]) -> NDArray[Any]:
