@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from .errors import InputError
 from .plain_values import digits_of, own_copy
-from .program import PathLike, call
+from .program import PathLike, call, known_models
 from .saving import replace_text, write_new
 from .toml_text import format_document
 
@@ -25,6 +25,7 @@ Table = dict[str, Any]
 ROWS_PER_WRITE = 1 << 16
 SAMPLED_ROWS = 256
 STORED_EDGES = "edges_*.rows"  # As a run's own model names them.
+DEFINED_KINDS = ("population", "synapse_type")  # The sections whose model may be in NESTML.
 
 
 def normal(mean: float, std: float, **keys: float | str) -> Table:
@@ -107,9 +108,11 @@ class Model:
         model._folder = Path(file).parent.resolve()
         for projection in _projections_with_files(model.document):
             name = str(projection["file"])
-            edges = projection["file"] = _find_edges(Path(file), name)
+            edges = projection["file"] = _find_beside(Path(file), name)
             if fnmatchcase(name, STORED_EDGES) and not edges.exists():
                 model._left_behind |= {edges}
+        for holder, key in _nestml_files(model.document):
+            holder[key] = str(_find_beside(Path(file), holder[key]))
         return model
 
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
@@ -160,6 +163,9 @@ class Model:
 
     def _write(self, path: Path, is_durable: bool) -> Path:
         document = dict(self.document)
+        for kind in DEFINED_KINDS if _nestml_files(document) else ():
+            if isinstance(document.get(kind), list):
+                document[kind] = list(map(_with_own_model, document[kind]))
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
         for projection in _projections_with_files(document):
@@ -169,6 +175,9 @@ class Model:
         is_linked = real.parent != path.parent.resolve()
         relative = cache(os.path.relpath)  # Thousands of projections may share a file.
         folder = real.parent
+        for holder, key in _nestml_files(document):
+            text = self._located(holder[key], path, "the NESTML file")
+            holder[key] = os.path.abspath(text) if is_linked else relative(text, folder)
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number, is_durable)[0]
@@ -179,7 +188,7 @@ class Model:
                 _refuse_namesake(edges, folder / relative(edges, path.parent.resolve()))
                 # Other links may have edges of their own under a name that the file already has.
                 if kept := [
-                    name for name in _edge_names_in(real) if _is_same(_find_edges(path, name), edges)
+                    name for name in _edge_names_in(real) if _is_same(_find_beside(path, name), edges)
                 ]:
                     projection["file"] = min(kept)
                     continue
@@ -187,7 +196,7 @@ class Model:
         replace_text(path, format_document(document), is_durable)
         return path
 
-    def _located(self, edges: Any, saved: Path) -> Any:
+    def _located(self, edges: Any, saved: Path, what: str = "the edge file") -> Any:
         """Only the user puts a relative name into the document, and may mean any of three folders by it."""
         if isinstance(edges, EdgeArrays):
             return edges
@@ -197,7 +206,7 @@ class Model:
         places = [_without_dots(folder / edges) for folder in folders]
         found = list({each.resolve(): each for each in places if each.exists()}.values())
         if len(found) > 1:
-            raise InputError(f"the edge file {edges} may be {found[0]} or {found[1]}; give its whole path")
+            raise InputError(f"{what} {edges} may be {found[0]} or {found[1]}; give its whole path")
         return (found or places)[0]
 
     def _refuse_to_replace(self, file: Path) -> None:
@@ -227,7 +236,7 @@ def _without_dots(path: Path) -> Path:
     return Path(*path.parts[:end]).resolve().joinpath(*path.parts[end:])
 
 
-def _find_edges(file: Path, name: str) -> Path:
+def _find_beside(file: Path, name: str) -> Path:
     """Beside the given name, as for the program, or else beside the file that it is a link to."""
     places = [_without_dots(folder / name) for folder in (file.parent.resolve(), file.resolve().parent)]
     return next(filter(Path.exists, places), places[0])
@@ -249,6 +258,28 @@ def _refuse_namesake(edges: PathLike, namesake: Path) -> None:
     """A model that was loaded through the link has the one, where the real file means the other."""
     if Path(edges).is_file() and namesake.is_file() and not filecmp.cmp(edges, namesake, shallow=False):
         raise InputError(f"through a link, {edges} and {namesake} have one name; save under the real one")
+
+
+def _with_own_model(section: Any) -> Any:
+    """A copy in which the name of a NESTML file can be replaced."""
+    if not isinstance(section, dict):
+        return section
+    return section | ({"model": dict(section["model"])} if isinstance(section.get("model"), dict) else {})
+
+
+def _nestml_files(document: Table) -> list[tuple[Table, str]]:
+    """Each table and key with the name of a file that the program will read."""
+    found = []
+    lists = [document[kind] for kind in DEFINED_KINDS if isinstance(document.get(kind), list)]
+    for section in itertools.chain(*lists):
+        model = section.get("model") if isinstance(section, dict) else None
+        if isinstance(model, str | os.PathLike) and str(model).endswith(".nestml"):
+            found.append((section, "model"))
+        elif isinstance(model, dict) and isinstance(file := model.get("file"), str | os.PathLike):
+            has_its_text = "text" in model and model.get("text_of", file) == file
+            if not has_its_text and file not in known_models()["neurons_in_nestml"]:
+                found.append((model, "file"))
+    return found
 
 
 def _projections_with_files(document: Table) -> list[Table]:

@@ -19,12 +19,13 @@ namespace spikemux::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using Form = sim::NeuronParameter::Form;
 
 /// With one port. The parameters that have an entry for each are lists.
 Json describe(const sim::NeuronModel& model) {
   Json parameters = Json::object(), recordables = Json::array();
   for (const sim::NeuronParameter& parameter : model.parameters) {
-    const bool is_flag = parameter.form == sim::NeuronParameter::Form::flag;
+    const bool is_flag = parameter.form == Form::flag || parameter.form == Form::flag_or_number;
     Json& value = parameters[std::string(parameter.name)];
     if (parameter.list_length == 0)
       value = is_flag ? Json(parameter.default_value != 0) : Json(parameter.default_value);
@@ -56,6 +57,7 @@ Json describe(const sim::SynapseModel& model) {
 Json number(double value) { return std::isinf(value) ? Json(value < 0 ? "-inf" : "inf") : Json(value); }
 
 Json describe_defined(const sim::NeuronModel& model) {
+  model.equations->verdict.enforce();
   Json all = describe(model);
   all["state"] = Json::array();
   for (const sim::NeuronParameter& each : model.parameters) {
@@ -64,12 +66,13 @@ Json describe_defined(const sim::NeuronModel& model) {
     if (each.is_initial) all["state"].push_back(each.name);
   }
   all["ports"] = model.equations->ports;
-  all["is_random"] =
-      model.equations->step.reads[model.equations->slot_of(sim::NeuronEquations::neuron_number)];
+  all["is_random"] = model.equations->is_random();
+  all["integers"] = model.equations->integers;
   return all;
 }
 
 Json describe_defined(const sim::nestml::SynapseDescription& synapse) {
+  synapse.verdict.enforce();
   Json all = describe(sim::defined_model(synapse.rule));
   for (auto& value : all["parameters"]) value = number(value.get<double>());
   all["weight"] = synapse.weight;
@@ -98,7 +101,7 @@ Json describe_file(const Path& file, double step_ms) {
     if (is_synapse(source)) {
       all["synapses"][name] = describe_defined(define_synapse(source, step_ms));
     } else {
-      all["neurons"][name] = describe_defined(*define_neuron(source, step_ms, 0));
+      all["neurons"][name] = describe_defined(*define_neuron(source, step_ms));
     }
   }
   return all;

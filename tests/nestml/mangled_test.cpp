@@ -23,7 +23,9 @@ class Mangler {
   std::string next() {
     std::string text = texts_[below(texts_.size())];
     const std::string& donor = texts_[below(texts_.size())];
-    const std::vector<nestml::Line> lines = nestml::lines_of(text), others = nestml::lines_of(donor);
+    nestml::Findings unused;
+    const std::vector<nestml::Line> lines = nestml::lines_of(text, unused),
+                                    others = nestml::lines_of(donor, unused);
     // From the end, so that the tokens before stay in place.
     std::string result = text;
     for (std::size_t line = lines.size(), edits = 1 + below(3); line-- > 0;) {
@@ -92,7 +94,7 @@ class Mangler {
 };
 
 void run_neuron(const std::string& text) {
-  const auto model = nestml::define_neuron({"m", text}, 0.1, 1);
+  const auto model = nestml::define_neuron({"m", text}, 0.1);
   std::vector<double> defaults;
   for (const NeuronParameter& each : model->parameters) defaults.push_back(each.default_value);
   NeuronSetup setup = {std::vector<double>(model->coefficients), std::vector<double>(model->variables)};

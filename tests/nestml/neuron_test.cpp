@@ -17,7 +17,11 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-auto define(const std::string& text) { return nestml::define_neuron({"m.nestml", text}, 0.1, 1); }
+auto define(const std::string& text) {
+  auto model = nestml::define_neuron({"m.nestml", text}, 0.1);
+  model->equations->verdict.enforce();
+  return model;
+}
 
 class Neuron {
  public:
@@ -25,7 +29,7 @@ class Neuron {
     std::vector<double> defaults;
     for (const NeuronParameter& each : model_->parameters) defaults.push_back(each.default_value);
     setup_ = {std::vector<double>(model_->coefficients), std::vector<double>(model_->variables)};
-    equations_.set_up(defaults, {&setup_, 1});
+    equations_.set_up(defaults, {&setup_, 1}, {.seed = 1});
   }
 
   /// The first step gets these sums at the first port. Returns the number of spikes.
@@ -36,6 +40,7 @@ class Neuron {
       inputs.insert(inputs.end(), setup_.coefficients.begin() + coefficient::common,
                     setup_.coefficients.end());
       inputs.insert(inputs.end(), {++step_, 0, 1, 0, positive, negative});
+      inputs.resize(equations_.step.reads.size());
       const std::vector<double> outputs = evaluate(equations_.step, inputs);
       std::copy(outputs.begin(), outputs.end() - 1, setup_.state.begin() + variable::common);
       spikes += outputs.back();
@@ -66,6 +71,10 @@ TEST(Nestml, ExpressionsHaveTheirValuesAsConstantsAndInAStep) {
       {"real", "seven / 2", 3.5},
       {"real", "seven / (seven - 5) + seven % 4", 6},
       {"integer", "-two * 1.9", -3},
+      {"ms", "two * 1100 ms % 1 s", 200},
+      {"ms", "two * 110 ms % (1 / 10 Hz)", 20},
+      {"real", "two * 1e3 * ms / s + two * 1 V / 4 mV", 502},
+      {"cm", "two * cm", 2},
       {"integer", "steps(two * 0.101 ms)", 3},
       {"mV", "two * 1 V + 5 mV", 2005},
       {"ms", "1 / (two * 10 Hz)", 50},
@@ -113,6 +122,61 @@ TEST(Nestml, LinearEquationsAreExactAlsoWithEqualOrTinyTimeConstants) {
   Neuron swinging(with_equations("x real = 1\n  x' 1/ms = 0 / ms", "x'' = -x / tau**2"));
   swinging.run(1000);
   EXPECT_NEAR(swinging["x"], std::cos(50), 1e-12);
+}
+
+TEST(Nestml, AVariableThatIsNotIntegratedStandsStillWithinTheStep) {
+  const std::string text = with_equations("x real = 5\n  y, z real = 0",
+                                          "kernel k = exp(-t / tau)\n  x' = (y - x) / tau\n  y' = (x - y) / "
+                                          "tau\n  z' = (x + convolve(k, s)) / tau");
+  Neuron neuron(edited(text, "integrate_odes()", "integrate_odes(y)\n  integrate_odes(z)"));
+  neuron.run(20, 3);
+  EXPECT_EQ(neuron["x"], 5);
+  EXPECT_NEAR(neuron["y"], 5 * -std::expm1(-1), 1e-13);
+  EXPECT_NEAR(neuron["z"], 5 + 3 * -std::expm1(-0.95), 1e-13);
+}
+
+TEST(Nestml, ATimerMayHaveARatioOfTimesAsItsRate) {
+  Neuron neuron(with_equations("left ms = 2 ms", "left' = -1e3 * ms/s", "spikes <- spike"));
+  neuron.run(5);
+  EXPECT_NEAR(neuron["left"], 1.5, 1e-15);
+}
+
+TEST(Nestml, AMarkedPortWithoutAPartnerGetsWeightsOfBothSigns) {
+  for (const std::string mark : {"excitatory", "inhibitory"}) {
+    for (const auto& [other, sum] : {std::pair("", 1), std::pair("\n  b <- spike", 5)}) {
+      Neuron neuron(with_equations("x real = 0", "kernel k = delta(t)\n  x' = convolve(k, a)",
+                                   "a <- " + mark + " spike" + other));
+      neuron.run(1, 3, -2);
+      EXPECT_EQ(neuron["x"], sum) << mark << other;
+    }
+  }
+}
+
+TEST(Nestml, ASineStaysWithinOne) {
+  Neuron neuron(
+      "model m:\n state:\n  x, high, low real = 0\n update:\n  high = cos(x)\n  low = sin(x - pi / 2)\n");
+  neuron.run(1);
+  EXPECT_EQ(neuron["high"], 1);
+  EXPECT_EQ(neuron["low"], -1);
+}
+
+TEST(Nestml, CountsWithALargeMeanHavePoissonsDistribution) {
+  constexpr int draws = 100'000;
+  for (const double mean : {700.5, 5000.0, 1e12}) {
+    Neuron neuron(
+        fmt::format("model m:\n state:\n  n real = 0\n update:\n  n = random_poisson({:.1f})\n", mean));
+    const double deviation = std::sqrt(mean);
+    std::array<double, 5> moments{};
+    for (int i = 0; i < draws; ++i) {
+      neuron.run(1);
+      for (std::size_t k = 1; k < moments.size(); ++k)
+        moments[k] += std::pow((neuron["n"] - mean) / deviation, k) / draws;
+    }
+    EXPECT_NEAR(moments[1], 0, 0.013) << mean;  // Each within four standard errors.
+    EXPECT_NEAR(moments[2], 1, 0.018) << mean;
+    EXPECT_NEAR(moments[3], 1 / deviation, 0.05) << mean;
+    EXPECT_NEAR(moments[4], 3, 0.13) << mean;
+  }
 }
 
 TEST(Nestml, AQuotientOfIntegersKeepsItsFractionInAnEquation) {
@@ -200,6 +264,15 @@ TEST(Nestml, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"waiting -= 1", "waiting = exp(tau_m * 1 Hz)", "cancel but for a factor of 1e-3"},
       {"waiting -= 1", "waiting = 2 nA", "41:23: a plain number meets a unit here that NESTML may rescale"},
       {"waiting > 0", "waiting > 2 s", "a plain number meets a unit"},
+      {"V_m >= V_th", "E_L < V_m < V_th", "a chain of comparisons is not supported"},
+      {"V_m >= V_th", "waiting > 2 * GL", "'GL' is not declared, or not yet; for the unit, write 1 GL"},
+      {"get_weight(spikes, t) * 1 pA", "1 pA\n        waiting += spikes", "multiply a port by s"},
+      {"-rise_ex / tau_syn_ex", "1 mV / 1 s", "a unit here that NESTML rescales"},
+      {"-rise_ex / tau_syn_ex", "0.1 V", "a plain number meets a unit"},
+      {"waiting -= 1", "waiting = V_m % 1 ms", "the units here have different dimensions"},
+      {"waiting -= 1", "waiting = 0  # first\r waiting = 1",
+       "41:26: this comment holds an unusual line break"},
+      {"waiting -= 1", "waiting = 0  # first\xE2\x80\xA8 waiting = 1", "an unusual line break"},
       {"waiting -= 1", "waiting = (1", "41:23: this bracket is never closed"},
       {"waiting -= 1", "waiting = " + std::string(500, '-') + "1", "nested more than 200 deep"},
       {"waiting -= 1", "integrate_odes(waiting)", "no variable with a differential equation"},

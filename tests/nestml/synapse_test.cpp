@@ -17,7 +17,9 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 nestml::SynapseDescription describe(const std::string& text) {
-  return nestml::define_synapse({"m.nestml", text}, 0.1);
+  nestml::SynapseDescription made = nestml::define_synapse({"m.nestml", text}, 0.1);
+  made.verdict.enforce();
+  return made;
 }
 DefinedSynapse define(const std::string& text) { return DefinedSynapse(describe(text).rule); }
 
@@ -45,6 +47,35 @@ TEST(NestmlSynapse, AValueOfZeroChangesNothingOfWhatIsKept) {
   EXPECT_TRUE(synapse.state().own && synapse.state().second_source && synapse.state().has_slow_target);
 }
 
+CompiledRule changing_by(const std::string& change) {
+  return define("model s:\n state:\n  w real = 1\n input:\n  p <- spike\n onReceive(p):\n  " + change +
+                "\n  emit_spike(w)\n function held(v real) real:\n  if v > 9:\n   return 9\n  if v < 2:\n   "
+                "return 2\n  return v\n")
+      .compiled;
+}
+
+TEST(NestmlSynapse, ABoundInAnotherFormIsNoted) {
+  for (const char* change :
+       {"w += 1\n  if w - 9 > 0:\n   w = 9", "w = 2 + 7 * clip(w / 8, 0, 1)",
+        "w = 9 * (w / 8 > 1 ? 1 : w / 8)", "w = max(2, w + 1)\n  if w / 9 > 1:\n   w = 9"})
+    EXPECT_TRUE(changing_by(change).may_have_other_bound) << change;
+  for (const char* change :
+       {"w += 1", "w = held(w + 1)", "w = max(2, w - 1)", "w = w < 0.1 ? 0 : w * 0.9", "w = 9 * min(1, w)"})
+    EXPECT_FALSE(changing_by(change).may_have_other_bound) << change;
+}
+
+TEST(NestmlSynapse, AVariableThatOnlyHoldsWhatIsPassedOnIsNotTakenForTheWeight) {
+  const auto text = [](const std::string& mark, const std::string& type) {
+    return "model s:\n state:\n  w real = 1" + mark + "\n  left real = 1\n" +
+           (type.empty() ? "  sent real = 0\n" : "") + " input:\n  p <- spike\n onReceive(p):\n  sent " +
+           type + " = w * left\n  left *= 0.5\n  emit_spike(sent)\n";
+  };
+  EXPECT_THAT([&] { describe(text("", "")); }, ThrowsMessage<InputError>(HasSubstr("overwrites it unread")));
+  EXPECT_THAT([&] { describe(text(" @nest::weight", "")); },
+              ThrowsMessage<InputError>(HasSubstr("'w' has @nest::weight")));
+  EXPECT_EQ(describe(text("", "real")).weight, "w");
+}
+
 TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
   constexpr double open = std::numeric_limits<double>::infinity();
   const std::tuple<const char*, double, double> cases[] = {
@@ -60,12 +91,11 @@ TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
       {"w += 1\n  if w > 9:\n   w = 9\n  elif w <= 2:\n   w = 2", 2, 9},
       {"w = w + 1 < 9 ? w + 1 : 9", 0, 9},
       {"w = w < 1 ? 3 : w * 2", 0, open},
+      {"w = held(w + 1)", 2, 9},
+      {"w += 1\n  if not (w <= 9):\n   w = 9", 0, 9},
   };
   for (const auto& [change, low, high] : cases) {
-    const WeightRange range =
-        define("model s:\n state:\n  w real = 1\n input:\n  p <- spike\n onReceive(p):\n  " +
-               std::string(change) + "\n  emit_spike(w)\n")
-            .compiled.range;
+    const WeightRange range = changing_by(change).range;
     EXPECT_EQ(std::pair(range.low, range.high), std::pair(low, high)) << change;
   }
 }
@@ -227,6 +257,8 @@ TEST(NestmlSynapse, WhatIsNotSupportedIsRefusedByNameAndPlace) {
       {"y = 2", "y = tag", "may keep one variable, which is 'tag'; 'y' is one more"},
       {"y = 2", "y = t / tau_y", "the time 't' cannot be read here"},
       {"y = 2", "y = random_normal(0, 1)", "random_normal() is not supported"},
+      {"onReceive(post_spikes", "onReceive(post_spikes, priority=2",
+       "a higher priority for the target's spikes"},
       {"y real = 0", "y real = 1", "a target's trace must begin at 0"},
       {"max(0.0, w - rate)", "max(-1, w - rate)", "weights that change their sign, from -1 to 60"},
       {"emit_spike(w)", "emit_spike(w * tag)", "a weight that learns must be passed on as it is"},

@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+import spikemux
 from script_commands import python, run_text
 
 DATA = Path(__file__).parents[1] / "data" / "nestml"
@@ -195,7 +196,9 @@ def trial(first, *later):
         yield sorted(zip(spikes.events["senders"], (spikes.events["times"] - start).round(1)))
 unseeded, one, two, one_again, _, going_on = trial(7, None, 1, 2, 1, 7, None)
 (built_before,) = trial(7, 2)
-print(one == one_again, built_before == two)
+(other_first,) = trial(8, 2)
+(only,) = trial(2, None)
+print(one == one_again, built_before == two == other_first == only)
 print(len({str(each) for each in (unseeded, one, two, going_on)}))
 """
     result = run_text(text, folder=tmp_path)
@@ -254,3 +257,118 @@ for model in ("gif_psc_exp", "gif_psc_exp_multisynapse", "gif_cond_exp"):
 """
     result = run_text(text, folder=tmp_path)
     assert (result.stdout, result.stderr) == ("-35.0 0.0 True\n" * 3, "")  # As in NEST 3.11.
+
+
+def test_two_models_of_one_name_are_refused_unless_one_is_hidden(tmp_path):
+    for folder in ("models", "models/.backup"):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "alpha.nestml").write_text((DATA / "alpha.nestml").read_text())
+    text = IMPORTS + "generate_nest_target('models')"
+    assert run_text(text, folder=tmp_path).returncode == 0
+    (tmp_path / "models/.backup").rename(tmp_path / "models/old")
+    assert "have a model named alpha_neuron" in run_text(text, folder=tmp_path).stderr
+
+
+def test_a_module_in_the_working_folder_hides_no_installed_one(tmp_path):
+    (tmp_path / "nestmlmodule.nestml.json").write_text("{}")
+    assert run_text(IMPORTS + f"generate_nest_target({FILES[:1]})", folder=tmp_path).returncode == 0
+    result = run_text(
+        "import nest\nnest.Install('nestmlmodule')\nnest.Create('alpha_neuron')", folder=tmp_path
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+TYPED = '''import nest
+from pynestml.codegeneration.nest_code_generator_utils import NESTCodeGeneratorUtils
+module, name = NESTCodeGeneratorUtils.generate_code_for("""model typed:
+    state:
+        odd boolean = false
+        count integer = 0
+        id, times real = 7
+    equations:
+        kernel K = exp(-t / 2 ms)
+        inline g real = convolve(K, spikes)
+    input:
+        spikes <- spike
+    update:
+        odd = not odd
+        count += 1
+""")
+nest.Install(module)
+cells = nest.Create(name, 3)
+'''
+
+
+def test_booleans_and_integers_are_read_as_such_and_can_be_set_again(tmp_path):
+    text = """keys = ["odd", "count"]
+print(cells[0].get(keys), nest.GetDefaults(name, "count"))
+nest.Simulate(0.3)
+saved, all_saved = cells[0].get(keys), cells.get(keys)
+nest.Simulate(0.1)
+cells[0].set(saved)
+nest.Simulate(0.1)
+print(cells.get(keys))
+cells.set(all_saved)
+nest.Simulate(0.1)
+print(cells.get(keys))
+"""
+    result = run_text(TYPED + text, folder=tmp_path)
+    assert (result.stderr, result.stdout.splitlines()) == (
+        "",
+        [
+            "{'odd': False, 'count': 0} 0",
+            "{'odd': (False, True, True), 'count': (4, 5, 5)}",
+            "{'odd': (False, False, False), 'count': (4, 4, 4)}",
+        ],
+    )
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "cells.set(tau__for_rule_nestml=5.0)",
+        "cells.set(K__X__spikes=5.0)",
+        "cells.get('tau__for_rule_nestml')",
+        "nest.Connect(nest.Create('multimeter', params={'record_from': ['id']}), cells)",
+        "nest.Connect(nest.Create('multimeter', params={'record_from': ['times']}), cells)",
+    ],
+)
+def test_what_only_nestml_can_do_is_unsupported_even_if_caught(tmp_path, call):
+    (tmp_path / "script.py").write_text(TYPED + f"try:\n    {call}\nexcept Exception:\n    pass\n")
+    result = python("-m", "spikemux.nest", "script.py", folder=tmp_path)
+    assert result.returncode == 2, result.stderr
+
+
+def test_the_librarys_recordables_are_nests(tmp_path):
+    text = """import nest
+cell = nest.Create("mat2_psc_exp")
+nest.Connect(nest.Create("multimeter", params={"record_from": cell.recordables}), cell)
+print(cell.recordables, nest.GetDefaults("gif_psc_exp_multisynapse", "recordables"))
+print(nest.Create("glif_cond", params={"tau_syn": [1.0], "E_rev": [0.0]}).recordables[:5])
+"""
+    assert run_text(text, folder=tmp_path).stdout == (  # As in NEST 3.11.
+        "['V_m', 'V_th'] ['E_sfa', 'I_stc', 'V_m']\n['ASCurrents_sum', 'I', 'V_m', 'g_1', 'threshold']\n"
+    )
+
+
+@pytest.mark.parametrize("model", ['"cell.nestml"', '{ file = "cell.nestml" }'])
+def test_a_loaded_model_keeps_its_own_file(tmp_path, monkeypatch, model):
+    for folder, value in {"study": 1, "other": 2}.items():
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "cell.nestml").write_text(f"model cell:\n state:\n  x real = {value}\n")
+    (tmp_path / "study/model.toml").write_text(f"""simulation = {{ duration_ms = 1 }}
+population = [{{ name = "a", size = 1, model = {model} }}, {{ name = "b", size = 1, model = "gif_psc_exp" }}]
+recorder = [{{ name = "meter", model = "multimeter", target = "a", record_from = ["x"] }}]
+""")
+
+    def value_in(model, out):
+        return spikemux.run(model, tmp_path / out, workers=1, progress=False).traces("meter")["x"][0]
+
+    loaded = spikemux.Model.load(tmp_path / "study/model.toml")
+    assert value_in(loaded, "loaded") == value_in(loaded.save(tmp_path / "other/model.toml"), "saved") == 1
+    assert "../study/cell.nestml" in (tmp_path / "other/model.toml").read_text()
+    made = spikemux.Model(duration_ms=1)
+    made.add_population("a", 1, "cell.nestml")
+    made.add_recorder("meter", "multimeter", "a", record_from=["x"])
+    monkeypatch.chdir(tmp_path / "other")
+    assert value_in(made, "made") == 2

@@ -11,7 +11,6 @@ import numpy as np
 
 from ..interrupts import uninterrupted
 from ..model import Table
-from ..nest_rules.definitions import RNG_SHIFT
 from ..nest_rules.sections import chosen_neurons, multimeter_keys
 from ..toml_text import COMMENT
 from .connect import Connector
@@ -225,8 +224,8 @@ def _longest_tau(section: Table, values: TypeValues) -> float:
 
 def _population(neurons: Neurons, recorded: int, settings: Settings) -> Table:
     frozen, params = neurons.are_frozen(slice(None)), neurons.params()
-    if neurons.is_random and (shift := settings.seeding.neuron_shift(settings.model_seed())):
-        params = params | {RNG_SHIFT: float(shift)}
+    if neurons.is_random:
+        params = params | settings.seeding.neuron_params(settings.model_seed())
     return {
         COMMENT: ", ".join(neurons.lines),
         "name": neurons.name,

@@ -7,7 +7,7 @@ from itertools import compress, count, repeat
 import numpy as np
 
 from ..model import Table
-from ..nest_rules.definitions import RNG_SHIFT
+from ..nest_rules.definitions import RNG_SEED_MASK, RNG_SHIFT
 from ..nest_rules.nodes import node_rules
 from ..toml_text import COMMENT, format_document
 from .model_files import content
@@ -62,7 +62,7 @@ def _patched(old: Table, new: Table, edit: Table) -> Table:
     if not np.array_equal(new["frozen"], old["frozen"]):
         return new
     before, now, patches = old["params"] or {}, new["params"] or {}, []
-    if (RNG_SHIFT in before) != (RNG_SHIFT in now):
+    if (before.keys() ^ now.keys()) & {RNG_SHIFT, RNG_SEED_MASK}:
         return new
     for key in before | now:
         pair = [

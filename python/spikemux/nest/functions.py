@@ -236,6 +236,8 @@ def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     values = {
         key: as_reported(key, found.defaults[key]) for key in found.rules.defaults() if key not in foreign
     }
+    if definition := found.rules.definition:
+        values = {key: definition.typed(key, [value])[0] for key, value in values.items()}
     names = None if keys is None else key_list(keys if np.iterable(keys) else [keys])
     if found.rules.role != "synapse":
         values |= facts_of(found) | {"type_id": found.original, "global_id": 0, "thread": -1, "vp": -1}

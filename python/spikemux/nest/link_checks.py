@@ -17,6 +17,8 @@ from .parameters import Parameter
 from .receptors import check_receptors, note_connected
 from .settings import Settings
 
+COLUMNS = {"id", "step", "steps", "senders", "times", "offsets"}  # That samples have beside their values.
+
 
 class LinkChecks:
     def __init__(self, nodes: Nodes, settings: Settings, laws: LinkLaws) -> None:
@@ -76,6 +78,8 @@ class LinkChecks:
                 assert isinstance(meters, Devices)
                 for name in set(meters.values_of(node)["record_from"]) - set(known):
                     raise unsupported(f"recording {name} from {creation.model.name}")
+                for name in COLUMNS.intersection(meters.values_of(node)["record_from"]):
+                    raise unsupported(f"recording a variable named {name}, like a column of the events")
 
     def _check_recorded_generators(self, ids: Ids) -> None:
         for generators, _ in self._nodes.group(ids):

@@ -1,6 +1,7 @@
 """The calls of NESTML's Python package that scripts use. They compile nothing."""
 
 import atexit
+import glob
 import os
 import re
 import shutil
@@ -33,7 +34,8 @@ _FIXED_OPTIONS = {"solver": "analytic", "numeric_solver": "rk45"}
 
 def _files(paths: Paths) -> Iterator[Path]:
     for path in [Path(paths)] if isinstance(paths, str | os.PathLike) else map(Path, paths):
-        yield from sorted(path.rglob("*.nestml")) if path.is_dir() else [path]
+        names = glob.glob("**/*.nestml", root_dir=path, recursive=True)  # As NESTML, it skips hidden ones.
+        yield from sorted(path / name for name in names) if path.is_dir() else [path]
 
 
 def _read(file: Path) -> tuple[str, str]:
@@ -79,6 +81,8 @@ def _models(texts: list[tuple[str, str]], suffix: str, options: Mapping[str, Any
         neurons |= found["neurons"].keys()
         synapses |= found["synapses"]
         for name in (*found["neurons"], *found["synapses"]):
+            if name in sources and not (file == sources[name]["file"] and text == sources[name]["text"]):
+                raise InputError(f"both {sources[name]['file']} and {file} have a model named {name}")
             sources[name] = {"file": file, "text": text, "name": name}
     for name, delay in options.get("delay_variable", {}).items():
         if name in synapses:

@@ -27,7 +27,7 @@ def write_module(folder: Path, name: str, models: dict[str, Table]) -> None:
 
 def find_module(name: str) -> dict[str, Table] | None:
     listed = os.pathsep.join(os.environ.get(each, "") for each in (FOLDERS, "LD_LIBRARY_PATH"))
-    for folder in [*listed.split(os.pathsep), str(default_folder())]:
+    for folder in [*filter(None, listed.split(os.pathsep)), str(default_folder()), "."]:
         if (file := Path(folder, name.removesuffix(".so") + ENDING)).is_file():
             return dict(json.loads(file.read_text(encoding="utf-8")))
     return None

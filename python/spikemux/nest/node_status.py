@@ -9,6 +9,7 @@ import numpy as np
 from ..errors import InputError
 from ..interrupts import uninterrupted
 from ..model import Table
+from ..nest_rules.library import library_recordables
 from ..nest_rules.nodes import PORT_LIST, UNSEEN_STATE, sends_spikes, shares_train
 from . import ports
 from .backends import ALL_KEYS, foreign_keys
@@ -51,6 +52,8 @@ def facts_of(model: NestModel) -> Table:
         facts["receptor_types"] = {name.upper(): at + 1 for at, name in enumerate(names)}
     if model.has_port_list:  # Those of a node follow its own list.
         return facts | ports.facts(model, len(model.defaults[PORT_LIST]))
+    if model.is_in_library:
+        return facts | {"recordables": library_recordables(model.original)}
     return facts | ({"recordables": names} if (names := sorted(recordables(model))) else {})
 
 
@@ -68,6 +71,10 @@ def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
     values: list[Any] = []
     for creation, part in kernel.nodes.split(ids):
         own = _get(kernel, creation, ids[part], key) or [None] * len(ids[part])
+        if definition := creation.model.rules.definition:
+            if own[0] is None and definition.has_key_of_nestml(key):
+                raise unsupported(f"reading {key} of {creation.model.name}")
+            own = definition.typed(key, own)
         if key in ALL_KEYS and isinstance(creation, Devices):
             lacking = (key in foreign_keys(creation.values_of(node)) for node in ids[part].tolist())
             own = [None if lacks else value for value, lacks in zip(own, lacking, strict=True)]

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..nest_rules.library import MOST_ENTRIES
+from ..nest_rules.library import MOST_ENTRIES, library_recordables
 from ..nest_rules.nodes import IDLE_ENTRIES, LIST_GROUPS, PORT_LIST, neuron_recordables, unusable_lists
 from ..nest_rules.sections import list_params
 from .catalog import NestModel
@@ -47,8 +47,8 @@ def _checked(model: NestModel, key: str, given: Any, tau_m: Any) -> list[NDArray
 
 def facts(model: NestModel, ports: int) -> Table:
     """What follows from a neuron's number of ports."""
-    if model.rules.definition:
-        return {"recordables": sorted(model.rules.definition.description["recordables"])}
+    if model.is_in_library:
+        return {"recordables": library_recordables(model.original, ports)}
     counted = {"n_synapses": ports} if model.rules.knows("n_synapses") else {}
     return {**counted, "recordables": neuron_recordables(model.original, ports)}
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ..model import Table
+from ..nest_rules.definitions import RNG_SEED_MASK, RNG_SHIFT
 from .pending import on_failure
 
 SALT = 0x6E657374  # A script may well give NumPy the same seed, and must get other numbers from it.
@@ -36,11 +37,10 @@ class Seeding:
         """The same at each call. Their streams count down, and all others up."""
         return self._trains.setdefault(owner, Train(self.seed, 2**32 - 1 - len(self._trains), step))
 
-    def neuron_shift(self, model_seed: int) -> int:
-        """The rng_shift with which neurons in NESTML get this seed's numbers, from their beginning."""
-        sequence = np.random.SeedSequence(self.seed, spawn_key=[SALT, 1])
-        neurons, steps = (0, 0) if self.seed == model_seed else map(int, sequence.generate_state(2))
-        return neurons % 2**20 << 32 | (steps - self.step) % 2**32  # A double holds it exactly.
+    def neuron_params(self, model_seed: int) -> dict[str, float]:
+        """With these, neurons in NESTML get this seed's numbers, from their beginning."""
+        params = {RNG_SHIFT: float(-self.step % 2**32), RNG_SEED_MASK: float(self.seed ^ model_seed)}
+        return {key: value for key, value in params.items() if value}
 
     def take_streams(self, kind: str, count: int) -> int:
         """Returns the first."""

@@ -9,7 +9,8 @@ from ..errors import InputError
 from ..model import Table
 from ..program import call
 
-RNG_SHIFT = "rng_shift"  # The program adds this parameter to a neuron that draws random numbers.
+# The program adds these parameters to a neuron that draws random numbers.
+RNG_SHIFT, RNG_SEED_MASK = "rng_shift", "rng_seed_mask"
 
 
 def describe_file(file: str, text: str, step_ms: float) -> dict[str, dict[str, Table]]:
@@ -55,7 +56,23 @@ class Definition(dict[str, Any]):
         own = {self.description.get(key): key for key in ("weight", "delay")}
         return {name: key for name, key in own.items() if name and name != key}
 
+    def has_key_of_nestml(self, key: str) -> bool:
+        """NESTML also gives a neuron its convolutions, and what it moves there from a paired synapse."""
+        is_convolution = "__X__" in key and key in self.description.get("recordables", ())
+        return not self.is_synapse and not self.is_in_library and (is_convolution or "__for_" in key)
+
+    def typed(self, key: str, values: list[Any]) -> list[Any]:
+        """As NEST gives them. The program has only floats."""
+        if not all(isinstance(each, float) for each in values):  # A default may be a Parameter.
+            return values
+        if isinstance(self.description["parameters"].get(key), bool):
+            return list(map(bool, values))
+        is_whole = key in self.description.get("integers", ()) and all(each % 1 == 0 for each in values)
+        return list(map(int, values)) if is_whole else values
+
     def defaults(self) -> Table:
         own = self.description["parameters"].items()
-        given = [(key, value) for key, value in own if not (self.is_random and key == RNG_SHIFT)]
+        given = [
+            (key, value) for key, value in own if not (self.is_random and key in (RNG_SHIFT, RNG_SEED_MASK))
+        ]
         return {key: value if isinstance(value, bool) else float(value) for key, value in given}

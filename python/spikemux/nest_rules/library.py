@@ -37,6 +37,25 @@ _REPORTED = {
     "glif_cond": {"has_connections", "g", "dg"},
     "mat2_psc_exp": {"V_th"},
 }
+_CURRENTS = ["I_syn_ex", "I_syn_in"]
+_RECORDABLES = {
+    "aeif_psc_alpha": [*_CURRENTS, "V_m", "w"],
+    "aeif_psc_exp": [*_CURRENTS, "V_m", "w"],
+    "amat2_psc_exp": [*_CURRENTS, "V_m", "V_th", "V_th_v"],
+    "gif_cond_exp": ["E_sfa", "I_stc", "V_m", "g_ex", "g_in"],
+    "gif_psc_exp": ["E_sfa", "I_stc", *_CURRENTS, "V_m"],
+    "gif_psc_exp_multisynapse": ["E_sfa", "I_stc", "V_m"],
+    "glif_cond": ["ASCurrents_sum", "I", "V_m", "threshold", "threshold_spike", "threshold_voltage"],
+    "hh_psc_alpha": ["Act_m", "Act_n", *_CURRENTS, "Inact_h", "V_m"],
+    "iaf_cond_beta": ["V_m", "g_ex", "g_in", "t_ref_remaining"],
+    "mat2_psc_exp": ["V_m", "V_th"],
+}
+
+
+def library_recordables(name: str, ports: int = 0) -> list[str]:
+    """NEST's. A text has further variables, and lacks I and t_ref_remaining."""
+    of_ports = [f"g_{port + 1}" for port in range(ports)] if name == "glif_cond" else []
+    return sorted(_RECORDABLES[name] + of_ports)
 
 
 def library_names() -> list[str]:

@@ -57,7 +57,8 @@ class ValueRules:
 
     def knows(self, key: str) -> bool:
         """Whether NEST has the key for this model."""
-        return key in self.carried or key in self.harmless or key in self.fixed or key in self.reported
+        is_generated = self.definition is not None and self.definition.has_key_of_nestml(str(key))
+        return key in self.keys_in_nest or is_generated
 
     def obstacles(self, values: Mapping[str, Any]) -> Iterator[str]:
         """The keys whose values a model cannot express."""

@@ -7,6 +7,7 @@
 #include "launch/conversion/earlier_conductances.hpp"
 #include "launch/conversion/earlier_dopamine.hpp"
 #include "launch/conversion/earlier_merges.hpp"
+#include "launch/conversion/earlier_nestml.hpp"
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
@@ -511,6 +512,8 @@ void add_mistakes_of_0_10_0(const StoredText& text, const std::optional<FoundOri
     const bool is_origins = origin && origin->earlier_results.find(mistake.reason) != std::string::npos;
     if (is_origins || has_touched(mistake, text, stored)) add_reason(mistake.reason, true, manifest);
   }
+  if (const std::optional<Digest> digest = digest_without_padding(text, stored))
+    manifest.copy_digest = digest;
 }
 
 }  // namespace

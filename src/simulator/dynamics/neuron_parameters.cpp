@@ -25,6 +25,13 @@ bool has_own_stream(const Model& model, const Population& population) {
          population.stream != find_population(model.populations, population.neurons.first);
 }
 
+/// A stream of its own goes by the place in the population, so that the draws move with it.
+PopulationDraws draws_of(const Model& model, const Population& population) {
+  const std::int64_t first = population.neurons.first;
+  if (has_own_stream(model, population)) return {mix(mix(model.seed) + population.stream), -first};
+  return {model.seed, population.old_first.value_or(population.neurons.first) - first};
+}
+
 std::vector<double> values_of(const Model& model, const Population& population,
                               const NeuronParameter& parameter, const NeuronValue& value,
                               std::span<const SourceId> neurons) {
@@ -36,12 +43,9 @@ std::vector<double> values_of(const Model& model, const Population& population,
     draw(std::get<Distribution>(value), {model.seed, Purpose::neuron_parameter, parameter.key}, neurons,
          values);
   } else {
-    // A stream of its own goes by the place in the population, so that the draws move with it.
-    const bool is_own = has_own_stream(model, population);
-    const SourceId first = is_own ? 0 : population.old_first.value_or(population.neurons.first);
+    const auto [seed, to_place] = draws_of(model, population);
     std::vector<SourceId> places(neurons.begin(), neurons.end());
-    for (SourceId& place : places) place += first - population.neurons.first;
-    const std::uint64_t seed = is_own ? mix(mix(model.seed) + population.stream) : model.seed;
+    for (SourceId& place : places) place += static_cast<SourceId>(to_place);
     draw(std::get<Distribution>(value), {seed, Purpose::neuron_parameter, parameter.key}, places, values);
   }
   return values;
@@ -249,7 +253,7 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
   std::vector<NeuronSetup> setups(neurons.size(), {std::vector<double>(population.shape().coefficients()),
                                                    std::vector<double>(population.shape().variables())});
   if (const NeuronEquations* equations = population.model->equations) {
-    equations->set_up(checked_parameters(model, population, neurons), setups);
+    equations->set_up(checked_parameters(model, population, neurons), setups, draws_of(model, population));
     return setups;
   }
   const Inexactness inexactness = {model.quirks.has(Quirk::nest_alpha_charge),
@@ -301,7 +305,24 @@ std::vector<Counting> slow_countings(const Model& model, std::span<const SourceI
   return countings;
 }
 
+void refuse_objections(const Model& model) {
+  for (const Population& each : model.populations) {
+    if (each.model->equations != nullptr) each.model->equations->verdict.enforce();
+  }
+  for (const SynapseTypeSpec& type : model.synapse_types) {
+    const DefinedModel* rule = as_defined(type.model);
+    if (rule != nullptr) rule->definition->verdict.enforce();
+    if (rule == nullptr || !type.normalization || !rule->compiled.may_have_other_bound) continue;
+    throw InputError(
+        fmt::format("{}: a normalization must know the bounds of synapse type '{}', whose rule may hold the "
+                    "weight in another "
+                    "way than by min, max, clip or `if w > Wmax: w = Wmax`; write its bounds so",
+                    model.file.string(), type.name));
+  }
+}
+
 void check_neurons(const Model& model) {
+  refuse_objections(model);
   for (const Population& population : model.populations) {
     for (const bool is_slow : {false, true}) tau_of_defined_rules(model, population, is_slow);
     if (has_defined_rules(model)) slow_counting(model, population);

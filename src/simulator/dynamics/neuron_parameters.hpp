@@ -30,8 +30,11 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
 /// How their slow traces count.
 std::vector<Counting> slow_countings(const Model& model, std::span<const SourceId> neurons);
 
-/// Before a run begins. Throws the InputError that some NeuronGroup of this model would, and that of
-/// check_fine_thresholds(), which does not bind a stored run.
+/// Throws InputError for a model in NESTML that no run may use, not even a stored one that is to go on.
+void refuse_objections(const Model& model);
+
+/// Before a run begins. Throws the InputError that some NeuronGroup of this model would, that of
+/// refuse_objections(), and that of check_fine_thresholds(), which does not bind a stored run.
 void check_neurons(const Model& model);
 
 /// An expression's n-th random term and a population's stream n derive the same seed. Throws InputError if

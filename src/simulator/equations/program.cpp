@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <limits>
 
-#include "simulator/numerics/math.hpp"
+#include "simulator/equations/poisson.hpp"
 #include "simulator/numerics/random.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -38,13 +39,6 @@ constexpr double stage_weights[Solver::stages][Solver::stages] = {
 constexpr double result_weights[] = {16. / 135, 0, 6656. / 12825, 28561. / 56430, -9. / 50, 2. / 55};
 constexpr double error_weights[] = {1. / 360, 0, -128. / 4275, -2197. / 75240, 1. / 50, 2. / 55};
 
-double poisson_quantile(double mean, double share) {
-  if (!(mean >= 0 && mean <= equations::largest_poisson_mean)) return not_a_number;
-  double count = 0;
-  for (double term = math::exp(-mean); share > term && term > 0; term *= mean / ++count) share -= term;
-  return count;
-}
-
 /// Runs code on the first `size` lanes of slots that are `stride` apart.
 template <class D, std::size_t stride>
 class Machine {
@@ -69,6 +63,10 @@ class Machine {
   static HWY_INLINE V most(V a, V b) { return hn::IfThenElse(hn::Lt(a, b), b, a); }
   static HWY_INLINE V unless_nan(V argument, V value) {
     return hn::IfThenElse(hn::IsNaN(argument), argument, value);
+  }
+
+  static HWY_INLINE V sine(V turns) {
+    return hn::IfThenElse(hn::Lt(hn::Abs(turns), set(0x1p51)), sin_turns(d, turns), set(not_a_number));
   }
 
   static HWY_INLINE V power(V x, V y) {
@@ -180,14 +178,24 @@ class Machine {
       case Op::log:
         SPIKEMUX_FOR_LANES(unless_nan(a, log(d, a)));
       case Op::sin_turns:
-        SPIKEMUX_FOR_LANES(
-            hn::IfThenElse(hn::Lt(hn::Abs(a), set(0x1p51)), sin_turns(d, a), set(not_a_number)));
+        SPIKEMUX_FOR_LANES(sine(a));
+      case Op::held_sin_turns:
+        SPIKEMUX_FOR_LANES(least(most(sine(a), set(-1)), set(1)));
       case Op::power:
         SPIKEMUX_FOR_LANES(power(a, b));
       case Op::uniform:
-        SPIKEMUX_FOR_LANES(draw(a, b, *third));
+        if (has_one_seed()) {
+          const RandomKey key = key_of(0, *third);
+          SPIKEMUX_FOR_LANES(draw(a, b, key));
+        }
+        for (std::size_t i = 0; i < size; ++i) {
+          const RandomBlock block = random_block(key_of(i, *third), static_cast<std::uint32_t>(second[i]),
+                                                 static_cast<std::uint32_t>(first[i]));
+          to[i] = sim::unit_interval(half_of(block, 0));
+        }
+        break;
       case Op::poisson:
-        for (std::size_t i = 0; i < size; ++i) to[i] = poisson_quantile(first[i], second[i]);
+        for (std::size_t i = 0; i < size; ++i) to[i] = equations::poisson_count(first[i], second[i]);
         break;
       default:
         break;
@@ -196,11 +204,24 @@ class Machine {
 #undef SPIKEMUX_UNROLLED
 #undef SPIKEMUX_FOR_LANES
 
-  HWY_INLINE V draw(V step, V neuron, double number) const {
+  RandomKey key_of(std::size_t lane, double number) const {
+    const auto half = [&](std::size_t slot) { return static_cast<std::uint32_t>(column(slot)[lane]); };
+    return {std::uint64_t{half(program_.seed + 1)} << 32 | half(program_.seed), Purpose::neuron_equation,
+            static_cast<std::uint32_t>(number)};
+  }
+
+  /// Only neurons of several small populations may have more.
+  bool has_one_seed() const {
+    const auto is_even = [&](const double* half) {
+      return std::memcmp(half, half + 1, (size_ - 1) * sizeof *half) == 0;
+    };
+    return is_even(column(program_.seed)) && is_even(column(program_.seed + 1));
+  }
+
+  static HWY_INLINE V draw(V step, V neuron, const RandomKey& key) {
     const hn::RebindToUnsigned<D> bits;
     auto first = hn::Zero(bits), second = first;
-    random_halves(bits, {program_.seed, Purpose::neuron_equation, static_cast<std::uint32_t>(number)},
-                  whole(neuron), whole(step), first, second);
+    random_halves(bits, key, whole(neuron), whole(step), first, second);
     return unit_interval(d, first);
   }
 

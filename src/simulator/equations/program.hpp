@@ -21,6 +21,7 @@ enum class Op : std::uint8_t {
   exp,
   expm1,
   log,
+  held_sin_turns,  ///< Never beyond 1 or -1, which the next may be in its last digit.
   sin_turns,
   // Of two. A comparison gives 0 or 1.
   add,
@@ -34,7 +35,7 @@ enum class Op : std::uint8_t {
   less_or_equal,
   equal,
   unequal,
-  poisson,  ///< The quantile b of the counts with mean a. NaN for a mean beyond largest_poisson_mean.
+  poisson,  ///< A count with the mean a, from the uniform number b. NaN for a negative mean.
   // Of three.
   select,        ///< b where a is not 0, and else c.
   multiply_add,  ///< a b + c, rounded twice.
@@ -44,7 +45,6 @@ enum class Op : std::uint8_t {
   solved,  ///< One result of that. It is no instruction.
 };
 
-inline constexpr double largest_poisson_mean = 700;
 /// Whole powers up to this are products, so that 2 ** 3 is exactly 8.
 inline constexpr int largest_multiplied_power = 16;
 
@@ -98,7 +98,7 @@ struct Program {
   std::vector<bool> reads;  ///< For each input, whether anything does.
   Slot first_work_slot = 0;
   std::size_t slots = 0;
-  std::uint64_t seed = 0;
+  Slot seed = 0;  ///< This input and the next are the lower and the upper 32 bits of the draws' seed.
 };
 
 /// The lanes of a slot. So many keep the usual neuron's slots in the first-level cache.

@@ -52,7 +52,7 @@ Dynamics::Dynamics(const Definition& model, Graph& graph, Interpreter& interpret
   });
   add_equations();
   interpreter.own_call = std::move(outer_call);
-  solve_linear();
+  find_linear();
 }
 
 void Dynamics::find_convolutions(const Expression& expression) {
@@ -194,7 +194,7 @@ void Dynamics::add_equations() {
 }
 
 /// The largest set whose rates are linear in each other, with factors that the parameters give.
-void Dynamics::solve_linear() {
+void Dynamics::find_linear() {
   std::vector<Node> unknowns = {time_};
   for (const Evolving& each : variables_) unknowns.push_back(each.leaf);
   std::map<Node, Affine> forms;
@@ -212,35 +212,73 @@ void Dynamics::solve_linear() {
   if (forms.size() > most_linear_variables)
     refuse(model_.place, "a model may have at most {} linear equations", most_linear_variables);
 
-  std::vector<Affine> rows;
+  std::vector<std::size_t> all;
   for (std::size_t at = 0; at < variables_.size(); ++at) {
-    if (!forms.contains(variables_[at].leaf)) continue;
-    linear_.push_back(at);
-    rows.push_back(forms.at(variables_[at].leaf));
+    if (forms.contains(variables_[at].leaf)) forms_[all.emplace_back(at)] = forms.at(variables_[at].leaf);
   }
-  for (const Affine& row : rows) {
-    for (const std::size_t at : linear_) matrix_.push_back(row.factor_of(variables_[at].leaf));
+  system_of(all);
+}
+
+const Dynamics::LinearSystem& Dynamics::system_of(const std::vector<std::size_t>& members) {
+  const auto known = std::ranges::find(systems_, members, &LinearSystem::members);
+  if (known != systems_.end()) return *known;
+  LinearSystem& system = systems_.emplace_back(LinearSystem{members});
+  std::vector<Affine> rows;
+  for (const std::size_t member : members) {
+    Affine& row = rows.emplace_back(forms_.at(member));
+    for (const auto& [at, unused] : forms_) {
+      const Node leaf = variables_[at].leaf, factor = row.factor_of(leaf);
+      if (std::ranges::binary_search(members, at)) {
+        system.matrix.push_back(factor);
+      } else if (row.factors.erase(leaf) > 0) {
+        row.rest = graph_.add(row.rest, graph_.multiply(factor, leaf));
+      }
+    }
   }
-  propagators_.resize(2 * matrix_.size());
-  for (Node& leaf : propagators_) leaf = graph_.leaf(Level::parameter);
-  for (std::size_t row = 0; row < rows.size(); ++row) variables_[linear_[row]].exact = exact_step(row, rows);
+  system.propagators.resize(2 * system.matrix.size());
+  for (Node& leaf : system.propagators) leaf = graph_.leaf(Level::parameter);
+  for (std::size_t row = 0; row < rows.size(); ++row)
+    system.steps[members[row]] = exact_step(system, row, rows);
+  return system;
+}
+
+/// The system of all serves, unless one of the wanted variables reads one that stands still.
+std::vector<Node> Dynamics::exact_steps(const std::vector<std::size_t>& wanted,
+                                        const std::vector<bool>& is_chosen) {
+  std::vector<std::size_t> moving = wanted;
+  bool reads_held = false;
+  for (std::size_t i = 0; i < moving.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows
+    for (const auto& [at, unused] : forms_) {
+      if (forms_.at(moving[i]).factor_of(variables_[at].leaf) == zero) continue;
+      const bool moves = is_chosen[at] || variables_[at].is_convolution;
+      reads_held |= !moves;
+      if (moves && std::ranges::count(moving, at) == 0) moving.push_back(at);
+    }
+  }
+  interpreter_.findings().note_misread(reads_held);
+  std::ranges::sort(moving);
+  const LinearSystem& system = reads_held ? system_of(moving) : systems_.front();
+  std::vector<Node> steps(wanted.size());
+  std::ranges::transform(wanted, steps.begin(), [&](std::size_t at) { return system.steps.at(at); });
+  return steps;
 }
 
 /// A sum with one coefficient for each value of the state that reaches this variable.
-Node Dynamics::exact_step(std::size_t row, const std::vector<Affine>& forms) {
-  const std::size_t size = linear_.size();
+Node Dynamics::exact_step(const LinearSystem& system, std::size_t row, const std::vector<Affine>& forms) {
+  const std::size_t size = system.members.size();
   std::vector<std::size_t> sources = {row};
   for (std::size_t i = 0; i < sources.size(); ++i) {
     for (std::size_t column = 0; column < size; ++column) {
-      if (matrix_[sources[i] * size + column] != zero && std::ranges::count(sources, column) == 0)
+      if (system.matrix[sources[i] * size + column] != zero && std::ranges::count(sources, column) == 0)
         sources.push_back(column);
     }
   }
   const bool is_timer = forms[row].factors.empty();
   Affine step;
   for (const std::size_t column : sources) {
-    step.factors[variables_[linear_[column]].leaf] = is_timer ? one : propagators_[row * size + column];
-    const Node gain = is_timer ? graph_.number(step_ms_) : propagators_[(size + row) * size + column];
+    step.factors[variables_[system.members[column]].leaf] =
+        is_timer ? one : system.propagators[row * size + column];
+    const Node gain = is_timer ? graph_.number(step_ms_) : system.propagators[(size + row) * size + column];
     const Node rest = forms[column].rest;
     std::vector<Node> held = graph_.reached({&rest, 1});
     std::erase_if(
@@ -307,13 +345,11 @@ void Dynamics::integrate(const Expression& call, const Control& control) {
     if (!is_known) refuse(argument.place, "this is no variable with a differential equation");
   }
   std::vector<std::size_t> exact, solved;
-  std::vector<Node> steps, jumps;
+  std::vector<Node> jumps;
   for (std::size_t at = 0; at < variables_.size(); ++at) {
-    if (!is_chosen[at]) continue;
-    (variables_[at].exact ? exact : solved).push_back(at);
-    if (variables_[at].exact) steps.push_back(*variables_[at].exact);
+    if (is_chosen[at]) (forms_.contains(at) ? exact : solved).push_back(at);
   }
-  std::vector<Node> values = graph_.substitute(steps, now());
+  std::vector<Node> values = graph_.substitute(exact_steps(exact, is_chosen), now());
   if (!solved.empty()) {
     const std::vector<Node> results = solve(solved, is_chosen, control);
     values.insert(values.end(), results.begin(), results.begin() + std::ssize(solved));
@@ -329,9 +365,9 @@ void Dynamics::integrate(const Expression& call, const Control& control) {
 }
 
 void Dynamics::advance_convolutions() {
-  for (const Evolving& each : variables_) {
-    if (each.is_convolution)
-      interpreter_.globals.at(each.name).node = graph_.add(each.exact.value(), each.jump);
+  for (const auto& [at, step] : systems_.front().steps) {
+    if (const Evolving& each = variables_[at]; each.is_convolution)
+      interpreter_.globals.at(each.name).node = graph_.add(step, each.jump);
   }
 }
 

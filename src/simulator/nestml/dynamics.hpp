@@ -24,6 +24,14 @@ class Dynamics {
     Node start_ms, active, absolute_error, relative_error;
   };
 
+  /// Linear variables that move together, while all others stand still.
+  struct LinearSystem {
+    std::vector<std::size_t> members;  ///< Positions among the variables.
+    std::vector<Node> matrix = {};
+    std::vector<Node> propagators = {};      ///< The leaves that stand for the matrix's propagators().
+    std::map<std::size_t, Node> steps = {};  ///< By position, a member's value after the step.
+  };
+
   /// The interpreter has the parameters, and the state as leaves. This adds the convolutions' variables to
   /// its globals. Keeps all by reference.
   Dynamics(const Definition& model, Graph& graph, Interpreter& interpreter, const PortSums& sums,
@@ -31,11 +39,9 @@ class Dynamics {
 
   /// The names of those variables.
   const std::vector<std::string>& convolution_variables() const { return convolution_variables_; }
-  bool needs_solver() const { return linear_.size() < variables_.size(); }
-  /// The linear variables' matrix, and the leaves that stand for its propagators().
-  const std::vector<Node>& matrix() const { return matrix_; }
-  const std::vector<Node>& propagators() const { return propagators_; }
-  std::size_t linear_variables() const { return linear_.size(); }
+  bool needs_solver() const { return forms_.size() < variables_.size(); }
+  /// The first has all linear variables.
+  const std::vector<LinearSystem>& linear_systems() const { return systems_; }
 
   Value convolve(const Expression& call);
   /// The variable that is this convolution's value, if one is.
@@ -52,7 +58,6 @@ class Dynamics {
     Node rate = zero;
     Node jump = zero;  ///< What this step's spikes add.
     bool is_convolution = false;
-    std::optional<Node> exact = {};  ///< After the step.
   };
   struct Convolution {
     std::vector<std::string> terms = {};  ///< The variables whose sum it is.
@@ -68,8 +73,10 @@ class Dynamics {
   std::size_t add_convolution_variable(const std::string& name, const std::string& port, Node jump,
                                        Place place);
   void add_equations();
-  void solve_linear();
-  Node exact_step(std::size_t row, const std::vector<equations::Affine>& forms);
+  void find_linear();
+  const LinearSystem& system_of(const std::vector<std::size_t>& members);
+  Node exact_step(const LinearSystem& system, std::size_t row, const std::vector<equations::Affine>& forms);
+  std::vector<Node> exact_steps(const std::vector<std::size_t>& wanted, const std::vector<bool>& is_chosen);
   std::vector<Node> solve(std::vector<std::size_t> system, const std::vector<bool>& is_chosen,
                           const Control& control);
   /// From the state's leaves to its values now.
@@ -86,8 +93,8 @@ class Dynamics {
   std::map<std::pair<std::string, std::string>, Convolution> convolutions_;  ///< By kernel and port.
   std::vector<std::string> convolution_variables_;
   std::vector<Evolving> variables_;
-  std::vector<std::size_t> linear_;  ///< Positions among those.
-  std::vector<Node> matrix_, propagators_;
+  std::map<std::size_t, equations::Affine> forms_;  ///< The rates of the linear ones, by position.
+  std::vector<LinearSystem> systems_;
 };
 
 }  // namespace spikemux::sim::nestml

@@ -8,9 +8,8 @@
 namespace spikemux::sim::nestml {
 namespace {
 
-Node sine(Graph& graph, Node x, double turns) {
-  return graph.apply(Op::sin_turns,
-                     graph.add(graph.divide(x, graph.number(2 * std::numbers::pi)), graph.number(turns)));
+Node sine(Graph& graph, Node x, double turns, Op op = Op::held_sin_turns) {
+  return graph.apply(op, graph.add(graph.divide(x, graph.number(2 * std::numbers::pi)), graph.number(turns)));
 }
 
 Node ceiling(Graph& graph, Node x) {
@@ -31,8 +30,8 @@ std::optional<Node> elementary(Graph& graph, std::string_view name, Node x) {
   if (name == "sin") return sine(graph, x, 0);
   if (name == "cos") return sine(graph, x, 0.25);
   if (name == "tan") {
-    const Node numerator = sine(graph, x, 0);
-    return graph.divide(numerator, sine(graph, x, 0.25));
+    const Node numerator = sine(graph, x, 0, Op::sin_turns);
+    return graph.divide(numerator, sine(graph, x, 0.25, Op::sin_turns));
   }
   if (name == "sinh" || name == "cosh") {
     const Op op = name == "sinh" ? Op::expm1 : Op::exp;
@@ -96,6 +95,7 @@ Value Interpreter::call_predefined(const Expression& call) {
     const Value value = arguments(1)[0];
     return {graph_.apply(Op::abs, value.node), value.type};
   }
+  findings_.note_misread(name == "sin" || name == "cos");
   if (std::ranges::count(elementary_names, name) > 0)
     return {elementary(graph_, name, plain(arguments(1)[0], call.place)).value()};
   if (globals.contains(name))

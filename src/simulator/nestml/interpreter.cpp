@@ -26,6 +26,11 @@ constexpr Comparison comparisons[] = {{"<", Op::less, false},    {"<=", Op::less
                                       {"==", Op::equal, false},  {"!=", Op::unequal, false},
                                       {"<>", Op::unequal, false}};
 
+/// Up to NESTML 8, any unit may stand alone. But a lone GL, cm or Cm is rather a mistyped variable.
+constexpr std::string_view usual_units[] = {"s",   "ms",   "us",   "Hz",   "kHz", "mV",   "uV",   "pA",  "nA",
+                                            "uA",  "mA",   "pS",   "nS",   "uS",  "mS",   "pF",   "nF",  "uF",
+                                            "Ohm", "kOhm", "MOhm", "GOhm", "mol", "mmol", "umol", "nmol"};
+
 bool are_whole(const Value& a, const Value& b) {
   return a.type.kind != Kind::real && b.type.kind != Kind::real;
 }
@@ -52,8 +57,8 @@ void require_arguments(const Expression& call, std::size_t count) {
     refuse(call.place, "{}() takes {} argument{}", call.name, count, count == 1 ? "" : "s");
 }
 
-Interpreter::Interpreter(const Definition& model, Graph& graph, double step_ms)
-    : graph_(graph), model_(model), step_ms_(step_ms) {
+Interpreter::Interpreter(const Definition& model, Graph& graph, Findings& findings, double step_ms)
+    : graph_(graph), model_(model), findings_(findings), step_ms_(step_ms) {
   for (const Declaration& each : model.inlines) {
     if (!inlines_.emplace(each.name, &each).second) refuse(each.place, "'{}' is declared twice", each.name);
   }
@@ -116,12 +121,22 @@ Node Interpreter::converted(const Value& value, const Type& type, Place place) {
     node = graph_.multiply(graph_.number(*factor), node);
   } else if ((from.is_foreign() || type.unit.is_foreign()) && node != zero) {
     refuse(place, "a plain number meets a unit here that NESTML may rescale; use ms, mV, pA, nS, pF or GOhm");
-  } else if (!from.has_dimension() && from.decades != type.unit.decades && from.decades != 0 &&
-             node != zero) {
-    refuse(place,
-           "the units here cancel but for a factor of 1e{}, which NESTML would drop; divide each "
-           "quantity by its own unit",
-           from.decades);
+  } else if (node != zero && (from.has_dimension() || type.unit.has_dimension()) &&
+             (from.has_dimension() ? from : type.unit).rescaling != 0) {
+    findings_.object(
+        place,
+        "a plain number meets a unit here that NESTML rescales; use ms, mV, pA, nS, pF or GOhm, and "
+        "multiply a port by s");
+  } else if (node != zero && !from.has_dimension() && from.decades != 0 && from != type.unit) {
+    if (from.decades == from.rescaling) {  // as in ms / s
+      node = graph_.multiply(graph_.number(from.factor_to({}).value()), node);
+      findings_.note_misread();
+    } else {
+      findings_.object(place,
+                       "the units here cancel but for a factor of 1e{}, which NESTML would drop; divide each "
+                       "quantity by its own unit",
+                       from.decades);
+    }
   }
   if (type.kind == Kind::boolean && value.type.kind != Kind::boolean)
     return graph_.apply(Op::unequal, node, zero);
@@ -181,11 +196,16 @@ Value Interpreter::value_of_name(const Expression& name) {
   if (std::ranges::count(model_.ports, name.name, &InputPort::name) > 0)
     refuse(name.place, "the port '{}' cannot be read here", name.name);
   if (name.name == "t") refuse(name.place, "the time 't' cannot be read here");
-  // Up to NESTML 8, a unit may stand alone. But a lone V, g or C is a variable that was never declared.
   if (const std::optional<Unit> unit = Unit::named(name.name);
       unit && (name.name.size() > 1 || name.name == "s"))
-    return {one, {Kind::real, *unit}};
+    return value_of_lone_unit(name, *unit);
   refuse(name.place, "'{}' is not declared, or not yet", name.name);
+}
+
+Value Interpreter::value_of_lone_unit(const Expression& name, const Unit& unit) {
+  if (std::ranges::count(usual_units, name.name) == 0 && !model_.declared_units.contains(name.name))
+    findings_.object(name.place, "'{0}' is not declared, or not yet; for the unit, write 1 {0}", name.name);
+  return {one, {Kind::real, unit}};
 }
 
 Value Interpreter::value_of_operation(const Expression& operation) {
@@ -213,6 +233,8 @@ Value Interpreter::value_of_operation(const Expression& operation) {
   }
   const auto* comparison = std::ranges::find(comparisons, symbol, &Comparison::symbol);
   if (comparison == std::end(comparisons)) return arithmetic(operation, a, b);
+  if (operation.is_chain)
+    findings_.object(operation.place, "a chain of comparisons is not supported; write a < b and b < c");
   unify(a, b, operation.place);
   if (comparison->swaps) std::swap(a, b);
   return {graph_.apply(comparison->op, a.node, b.node), boolean};
@@ -230,8 +252,8 @@ Value Interpreter::arithmetic(const Expression& operation, const Value& a, const
     return {graph_.apply(Op::power, has_unit ? a.node : plain(a, operation.place), exponent),
             {Kind::real, has_unit ? a.type.unit.to_the(*known) : Unit()}};
   }
+  if (symbol == "%") return remainder(a, b, operation.place);
   const Node quotient = graph_.divide(a.node, b.node);
-  if (symbol == "%") return {graph_.subtract(a.node, graph_.multiply(b.node, truncated(quotient))), a.type};
   // NESTML's code divides two integers as C++ does, unless the divisor is written as a number. But equations
   // pass through its algebra, where a quotient keeps its fraction.
   const bool is_algebra = is_in_equation_ && !is_in_function() && symbol == "/";
@@ -239,6 +261,14 @@ Value Interpreter::arithmetic(const Expression& operation, const Value& a, const
     return {truncated(quotient), {kind}};
   if (symbol == "//") refuse(operation.place, "'//' is supported only between two integer variables");
   return {quotient, {Kind::real, a.type.unit.over(b.type.unit)}};
+}
+
+Value Interpreter::remainder(Value a, Value b, Place place) {
+  const Node as_written = b.node;
+  findings_.attempt([&] { b.node = converted(b, {Kind::real, a.type.unit}, place); });
+  findings_.note_misread(b.node != as_written);
+  const Node quotient = graph_.divide(a.node, b.node);
+  return {graph_.subtract(a.node, graph_.multiply(b.node, truncated(quotient))), a.type};
 }
 
 Value Interpreter::value_of_call(const Expression& call) {
@@ -278,8 +308,12 @@ std::vector<Rate> Interpreter::rates_of(const Equation& equation) {
                                            : Expression{Expression::Kind::name, equation.place, name + '\''});
     // NESTML only warns of another dimension, and then takes the number to be per ms.
     const Type per_ms = {Kind::real, variable->second.type.unit.over(milliseconds)};
-    const bool fits = rate.type.unit.factor_to(per_ms.unit).has_value();
-    rates.push_back({equation.place, name, fits ? converted(rate, per_ms, equation.place) : rate.node});
+    Node& node = rates.emplace_back(Rate{equation.place, name, rate.node}).per_ms;
+    if (rate.type.unit.factor_to(per_ms.unit)) {
+      node = converted(rate, per_ms, equation.place);
+    } else {
+      findings_.attempt([&] { node = plain(rate, equation.place); });
+    }
   }
   is_in_equation_ = false;
   return rates;

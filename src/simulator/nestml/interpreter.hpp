@@ -37,8 +37,10 @@ struct Rate {
 
 class Interpreter {
  public:
-  /// Keeps the first two by reference.
-  Interpreter(const Definition& model, Graph& graph, double step_ms);
+  /// Keeps the first three by reference.
+  Interpreter(const Definition& model, Graph& graph, Findings& findings, double step_ms);
+
+  Findings& findings() const { return findings_; }
 
   /// What is special to a neuron or a synapse. It is asked first about a call.
   std::function<std::optional<Value>(const Expression& call)> own_call;
@@ -79,6 +81,8 @@ class Interpreter {
   void assign(const Statement& statement);
   void join(Scope& scope, Scope& then, Node condition);
   Value value_of_name(const Expression& name);
+  Value value_of_lone_unit(const Expression& name, const Unit& unit);
+  Value remainder(Value a, Value b, Place place);
   Value value_of_operation(const Expression& operation);
   Value arithmetic(const Expression& operation, const Value& a, const Value& b);
   Value value_of_call(const Expression& call);
@@ -91,6 +95,7 @@ class Interpreter {
 
   Graph& graph_;
   const Definition& model_;
+  Findings& findings_;
   double step_ms_;
   std::map<std::string_view, const Declaration*> inlines_;
   std::map<std::string_view, const Function*> functions_;

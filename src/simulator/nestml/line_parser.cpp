@@ -115,9 +115,11 @@ Expression LineParser::expression() {
 Expression LineParser::binary(std::size_t level) {
   if (level == binary_operators.size()) return unary();
   Expression left = binary(level + 1);
-  while (!is_over() && std::ranges::count(binary_operators[level], peek().text) > 0) {
+  for (bool is_first = true; !is_over() && std::ranges::count(binary_operators[level], peek().text) > 0;
+       is_first = false) {
     const Token& token = take();
     left = operation(token.place, token.text, list_of(std::move(left), binary(level + 1)));
+    left.is_chain = level == comparison_level && !is_first;
   }
   return left;
 }

@@ -18,7 +18,8 @@ constexpr std::size_t most_parameters = 500;
 // NESTML's names and defaults. A substep's error stays below the first, plus the second times the variable.
 constexpr NeuronParameter absolute_error = {"gsl_abs_error_tol", 1e-6, Form::positive};
 constexpr NeuronParameter relative_error = {"gsl_rel_error_tol", 1e-6, Form::not_negative};
-/// With this, a script makes the random numbers begin anew.
+/// With these, a script makes the random numbers begin anew, and follow a later seed.
+constexpr NeuronParameter rng_seed_mask = {"rng_seed_mask", 0, Form::not_negative};
 constexpr NeuronParameter rng_shift = {"rng_shift", 0, Form::not_negative};
 
 /// With their keys, a copy of a built-in model draws the same values.
@@ -38,7 +39,7 @@ struct DefinedNeuron {
 
 /// An invariant `p > 0` or `p >= 0` is one of the usual forms, whose refusals name the value.
 std::optional<Form> form_of(const Declaration& declaration) {
-  if (!declaration.invariant) return declaration.type.kind == Type::Kind::boolean ? Form::flag : Form::any;
+  if (!declaration.invariant) return Form::any;
   const Expression& test = *declaration.invariant;
   if (test.kind != Expression::Kind::operation || (test.name != ">" && test.name != ">=") ||
       test.operands[0].kind != Expression::Kind::name || test.operands[0].name != declaration.name ||
@@ -54,10 +55,10 @@ class Builder {
         model_(parse(source.text, source.name)),
         step_ms_(step_ms),
         made_(made),
-        defaults_(model_, graph_, step_ms),
-        interpreter_(model_, graph_, step_ms) {}
+        defaults_(model_, graph_, findings_, step_ms),
+        interpreter_(model_, graph_, findings_, step_ms) {}
 
-  void build(std::uint64_t seed) {
+  void build() {
     defaults_.declare_numbers();
     for (const Declaration& each : model_.parameters)
       interpreter_.declare(each, add_parameter(each, false), false);
@@ -80,7 +81,11 @@ class Builder {
       add_parameter(absolute_error, absolute, model_.place);
       add_parameter(relative_error, relative, model_.place);
     }
-    if (const std::optional<Node> shift = step.shift()) add_parameter(rng_shift, *shift, model_.place);
+    if (const auto shifts = step.shifts()) {
+      add_parameter(rng_shift, shifts->parameter, model_.place);
+      made_.equations.seed_mask = parameters_.size();
+      add_parameter(rng_seed_mask, graph_.leaf(Level::parameter), model_.place);
+    }
     for (const NeuronParameter& each : {Common::tau_minus, Common::tau_minus_triplet}) {
       if (!defaults_.globals.contains(each.name))
         add_parameter(each, graph_.leaf(Level::parameter), model_.place);
@@ -94,7 +99,7 @@ class Builder {
       if (each.is_recordable || (is_alias && step.dynamics().variable_of(*each.value)))
         add_variable(each, graph_.leaf(Level::state), interpreter_.value_of_inline(each).node);
     }
-    compile_programs(step, seed);
+    compile_programs(step);
     describe_model(step);
   }
 
@@ -116,6 +121,9 @@ class Builder {
     const double value = defaults_.number_of(declaration);
     NeuronParameter parameter = {kept(public_name(declaration.name)), value,
                                  form_of(declaration).value_or(Form::any)};
+    if (declaration.type.kind == Type::Kind::boolean && parameter.form == Form::any)
+      parameter.form = Form::flag_or_number;
+    if (declaration.type.kind == Type::Kind::integer) made_.equations.integers.emplace_back(parameter.name);
     if (const auto* same = std::ranges::find(keyed, parameter.name, &NeuronParameter::name);
         same != std::end(keyed))
       parameter.key = same->key;
@@ -131,7 +139,7 @@ class Builder {
     return parameters_.back();
   }
 
-  /// An array for q_1, q_2 and so on is filled up with the default of the last, so each must allow it.
+  /// A list of the library is filled up with the default of its last entry, so each must allow it.
   void share_infinities() {
     std::vector<NeuronParameter>& all = made_.parameters;
     for (const NeuronParameter& head : all) {
@@ -166,6 +174,9 @@ class Builder {
         if (is_given && each.type.kind == Type::Kind::integer)
           add_condition(graph_.apply(Op::equal, value, graph_.apply(Op::floor, value)), each.place,
                         "the type integer of " + each.name);
+        if (is_given && each.type.kind == Type::Kind::boolean)
+          add_condition(graph_.apply(Op::equal, value, graph_.apply(Op::unequal, value, zero)), each.place,
+                        "the type boolean of " + each.name);
       }
     }
   }
@@ -184,24 +195,34 @@ class Builder {
     return nodes;
   }
 
-  void compile_programs(const NeuronStep& step, std::uint64_t seed) {
-    const Dynamics& dynamics = step.dynamics();
+  void compile_programs(const NeuronStep& step) {
     const std::vector<Node> outputs = joined(after_, {step.spikes()});
-    const std::vector<Node> coefficients = coefficients_of(graph_, outputs);
-    initial_.resize(before_.size(), zero);
+    std::vector<Node> coefficients = coefficients_of(graph_, outputs), matrices, propagators;
     NeuronEquations& all = made_.equations;
+    for (const Dynamics::LinearSystem& each : step.dynamics().linear_systems()) {
+      all.linear_systems.push_back(each.members.size());
+      matrices = joined(std::move(matrices), each.matrix);
+      propagators = joined(std::move(propagators), each.propagators);
+    }
+    initial_.resize(before_.size(), zero);
+    std::vector<Node> started = joined(initial_, coefficients);
+    const std::size_t seed_slot = started.size();
+    if (const auto shifts = step.shifts()) {  // NeuronEquations::set_up() fills these in.
+      coefficients.insert(coefficients.end(),
+                          {graph_.leaf(Level::state), graph_.leaf(Level::state), shifts->to_place});
+      started.resize(started.size() + NeuronEquations::draw_coefficients, zero);
+    }
     all.variables = before_.size();
     all.coefficients = coefficients.size();
-    all.linear_variables = dynamics.linear_variables();
     all.step_ms = step_ms_;
     all.check = compile(graph_, parameters_, conditions_);
-    all.matrix = compile(graph_, parameters_, dynamics.matrix());
-    all.start = compile(graph_, joined(parameters_, dynamics.propagators()), joined(initial_, coefficients));
+    all.matrix = compile(graph_, parameters_, matrices);
+    all.start = compile(graph_, joined(parameters_, propagators), started);
     // A neuron without a port for spikes still has the engine's one.
     std::vector<Node> inputs = step.inputs();
     while (inputs.size() < NeuronEquations::first_port + 2) inputs.push_back(graph_.leaf(Level::state));
     all.step = compile(graph_, joined(joined(before_, coefficients), inputs), outputs);
-    all.step.seed = seed;
+    all.step.seed = static_cast<equations::Slot>(seed_slot);
   }
 
   void describe_model(const NeuronStep& step) {
@@ -209,6 +230,7 @@ class Builder {
     if (ports.size() > 1) made_.port_names.assign(ports.begin(), ports.end());
     made_.equations.takes_current =
         std::ranges::count(model_.ports, InputPort::Takes::current, &InputPort::takes) > 0;
+    made_.equations.verdict = findings_.verdict(source_.file);
     NeuronModel& model = made_.model;
     model.name = kept(model_.name);
     model.number = defined_model_number;
@@ -228,6 +250,7 @@ class Builder {
   double step_ms_;
   DefinedNeuron& made_;
   Graph graph_;
+  Findings findings_ = model_.findings;
   Interpreter defaults_, interpreter_;
   std::vector<Node> parameters_, conditions_;
   std::vector<Node> initial_, before_, after_;  ///< By variable.
@@ -235,9 +258,9 @@ class Builder {
 
 }  // namespace
 
-std::shared_ptr<const NeuronModel> define_neuron(const Source& source, double step_ms, std::uint64_t seed) {
+std::shared_ptr<const NeuronModel> define_neuron(const Source& source, double step_ms) {
   const auto made = std::make_shared<DefinedNeuron>();
-  within_file(source.file, [&] { Builder(source, step_ms, *made).build(seed); });
+  within_file(source.file, [&] { Builder(source, step_ms, *made).build(); });
   return {made, &made->model};
 }
 

@@ -8,7 +8,8 @@
 
 namespace spikemux::sim::nestml {
 
-/// Throws an InputError that names the file, the line and the column.
-std::shared_ptr<const NeuronModel> define_neuron(const Source& source, double step_ms, std::uint64_t seed);
+/// Throws an InputError that names the file, the line and the column, or gives that in its equations'
+/// verdict.
+std::shared_ptr<const NeuronModel> define_neuron(const Source& source, double step_ms);
 
 }  // namespace spikemux::sim::nestml

@@ -55,10 +55,20 @@ NeuronStep::NeuronStep(const Definition& model, Graph& graph, Interpreter& inter
 
 Node NeuronStep::spikes() const { return interpreter_.globals.at(spikes_name).node; }
 
-/// Up to NESTML 8, an excitatory and an inhibitory port share a receptor_type, and the second gets the sizes
-/// of its negative weights.
+/// As NESTML 8 deals them out. A marked port without a partner gets all weights, and beside other ports their
+/// sizes.
+NeuronStep::Signs NeuronStep::signs_of(const InputPort& port, Signs sums, bool has_partner) const {
+  if (port.takes == Takes::spikes) return sums;
+  if (has_partner)
+    return {port.takes == Takes::excitatory ? sums.positive : graph_.subtract(zero, sums.negative), zero};
+  interpreter_.findings().note_misread();
+  return receptors_.size() == 1 ? sums : Signs{graph_.subtract(sums.positive, sums.negative), zero};
+}
+
+/// Up to NESTML 8, an excitatory and an inhibitory port share a receptor_type.
 void NeuronStep::declare_ports() {
   std::vector<Takes> unpaired;  // by receptor
+  std::vector<std::pair<const InputPort*, std::size_t>> receptor_of;
   bool has_current = false;
   for (const InputPort& port : model_.ports) {
     if (port.takes == Takes::current) {
@@ -81,9 +91,13 @@ void NeuronStep::declare_ports() {
       receptors_.push_back(port.name);
       for (int sign = 0; sign < 2; ++sign) inputs_.push_back(graph_.leaf(Level::state));
     }
-    Signs signs = {inputs_[Input::first_port + 2 * receptor], inputs_[Input::first_port + 2 * receptor + 1]};
-    if (port.takes == Takes::excitatory) signs.negative = zero;
-    if (port.takes == Takes::inhibitory) signs = {graph_.subtract(zero, signs.negative), zero};
+    receptor_of.emplace_back(&port, receptor);
+  }
+  for (const auto& [each, receptor] : receptor_of) {
+    const InputPort& port = *each;
+    const std::size_t first = Input::first_port + 2 * receptor;
+    const Signs signs =
+        signs_of(port, {inputs_[first], inputs_[first + 1]}, unpaired[receptor] == Takes::spikes);
     if (!signs_.emplace(port.name, signs).second) refuse(port.place, "the name '{}' is taken", port.name);
     sums_[port.name] = {graph_.add(signs.positive, signs.negative),
                         {Type::Kind::real, port.unit.value_or(Unit())}};
@@ -179,18 +193,19 @@ std::optional<Value> NeuronStep::call(const Expression& call) {
   return Value();
 }
 
-/// The shift's lower 32 bits are added to the step, and the next 32 to the neuron's number.
+/// The shift's lower 32 bits are added to the step, and the next 32 to the neuron's place.
 Node NeuronStep::uniform() {
-  if (!shift_) shift_ = graph_.leaf(Level::parameter);
+  if (!shifts_) shifts_ = {graph_.leaf(Level::parameter), graph_.leaf(Level::state)};
   const auto high = [&](Node x) {
     return graph_.apply(Op::floor, graph_.multiply(x, graph_.number(0x1p-32)));
   };
   const auto low = [&](Node x) {
     return graph_.subtract(x, graph_.multiply(high(x), graph_.number(0x1p32)));
   };
-  const Node shift = graph_.apply(Op::floor, *shift_);
+  const Node shift = graph_.apply(Op::floor, shifts_->parameter);
   const Node step = low(graph_.add(inputs_[Input::step_number], low(shift)));
-  const Node neuron = low(graph_.add(inputs_[Input::neuron_number], low(high(shift))));
+  const Node place = graph_.add(inputs_[Input::neuron_number], shifts_->to_place);
+  const Node neuron = low(graph_.add(place, low(high(shift))));
   return graph_.apply(Op::uniform, step, neuron, graph_.number(static_cast<double>(draws_++)));
 }
 

@@ -23,8 +23,11 @@ class NeuronStep {
   /// The variables at the step's start.
   const Scope& before() const { return before_; }
   Node spikes() const;
-  /// If it draws random numbers, the leaf of the parameter that shifts them: see uniform().
-  std::optional<Node> shift() const { return shift_; }
+  /// If it draws random numbers, the leaves that shift them: see uniform().
+  struct Shifts {
+    Node parameter, to_place;
+  };
+  std::optional<Shifts> shifts() const { return shifts_; }
 
  private:
   enum class Phase { update, receive, condition, over };
@@ -34,6 +37,7 @@ class NeuronStep {
   };
 
   void declare_ports();
+  Signs signs_of(const InputPort& port, Signs sums, bool has_partner) const;
   void receive(const Handler& handler);
   void receive_each(const Handler& handler, Node sum, int sign);
   std::optional<Value> call(const Expression& call);
@@ -54,7 +58,7 @@ class NeuronStep {
   Phase phase_ = Phase::update;
   std::optional<std::pair<std::string, Node>> arriving_;  ///< The port and the weight of get_weight().
   std::size_t draws_ = 0;
-  std::optional<Node> shift_;
+  std::optional<Shifts> shifts_;
 };
 
 }  // namespace spikemux::sim::nestml

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "simulator/equations/graph.hpp"
+#include "simulator/equations/verdict.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim::nestml {
@@ -30,6 +31,33 @@ template <class... Values>
 inline std::string describe(std::string_view file, Place place) {
   return fmt::format("{}:{}:{}", file, place.line, place.column);
 }
+
+/// Gathers a Verdict.
+class Findings {
+ public:
+  /// As refuse(), but the reading goes on. The first one counts.
+  template <class... Values>
+  void object(Place place, fmt::format_string<Values...> cause, Values&&... values) {
+    if (!objection_) objection_.emplace(place, fmt::format(cause, std::forward<Values>(values)...));
+  }
+  /// Turns a refusal of `work` into an objection.
+  template <class Work>
+  void attempt(Work work) try {
+    work();
+  } catch (const Refusal& refusal) {
+    object(refusal.place, "{}", refusal.what());
+  }
+  void note_misread(bool is_so = true) { was_misread_ |= is_so; }
+
+  equations::Verdict verdict(std::string_view file) const {
+    return {objection_ ? fmt::format("{}: {}", describe(file, objection_->place), objection_->what()) : "",
+            was_misread_};
+  }
+
+ private:
+  std::optional<Refusal> objection_;
+  bool was_misread_ = false;
+};
 
 /// Returns what `work` does, and turns its refusals into InputErrors that name the file.
 template <class Work>

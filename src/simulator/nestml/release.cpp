@@ -16,6 +16,7 @@ class Release final : public RuleDefinition {
       : file_(std::move(file)), all_(std::move(handlers)) {
     name = model.name;
     content = model.digest;
+    verdict = all_.findings.verdict(file_);
     plasticity = Plasticity::release;
     parameters = all_.parameters;
     if (!all_.description.post_ports.empty())

@@ -14,7 +14,8 @@ struct Source {
   friend auto operator<=>(const Source&, const Source&) = default;
 };
 
-/// Of a file that is too long, only enough to refuse it. Throws InputError.
+/// A lone carriage return becomes a newline. Of a file that is too long, only enough to refuse it. Throws
+/// InputError.
 std::string read_file(const std::filesystem::path& file);
 
 }  // namespace spikemux::sim::nestml

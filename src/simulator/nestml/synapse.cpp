@@ -9,13 +9,12 @@
 #include "simulator/equations/compile.hpp"
 #include "simulator/equations/forms.hpp"
 #include "simulator/equations/rule_equations.hpp"
+#include "simulator/nestml/bounds.hpp"
 #include "simulator/nestml/modulator.hpp"
 #include "simulator/nestml/release.hpp"
 
 namespace spikemux::sim::nestml {
 namespace {
-
-using equations::Term;
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
@@ -36,58 +35,6 @@ std::optional<Trace> as_trace(Graph& graph, const SynapseVariable& variable, Nod
   return Trace{variable, form->rest, kept == one ? Counting::all : Counting::nearest};
 }
 
-bool is_bound(Op op) { return op == Op::min || op == Op::max; }
-
-/// The terms among which selections and bounds choose a value.
-struct Outcomes {
-  std::set<Node> terms;
-  std::set<Node> bounds;  ///< The numbers in min() and max().
-  bool has_floor = false, has_ceiling = false;
-};
-
-Outcomes outcomes_of(Graph& graph, Node root) {
-  Outcomes found;
-  std::set<Node> seen;
-  const auto note_bound = [&](Node node, bool is_ceiling) {
-    if (std::isfinite(graph.constant(node).value_or(infinity)))
-      (is_ceiling ? found.has_ceiling : found.has_floor) = true;
-  };
-  for (std::vector<Node> open = {root}; !open.empty();) {
-    const Node node = open.back();
-    open.pop_back();
-    if (!seen.insert(node).second) continue;
-    const Term term = graph[node];
-    const auto [a, b, c] = term.operands;
-    const auto [number, other] = graph.constant(a) ? std::pair(a, b) : std::pair(b, a);
-    const Term inner = graph[other];
-    if (term.op == Op::select) {
-      open.insert(open.end(), {b, c});
-    } else if (is_bound(term.op) && graph.constant(number)) {
-      found.bounds.insert(number);
-      note_bound(number, term.op == Op::min);
-      open.push_back(other);
-    } else if (term.op == Op::multiply && graph.constant(number) &&
-               is_bound(inner.op)) {  // Wmax * min(1, ...)
-      const Node first = graph.multiply(number, inner.operands[0]);
-      const Op op = (inner.op == Op::min) == (graph[number].sign > 0) ? Op::min : Op::max;
-      open.push_back(graph.apply(op, first, graph.multiply(number, inner.operands[1])));
-    } else {
-      found.terms.insert(node);
-    }
-  }
-  for (const Node node : seen) {  // if w > Wmax: w = Wmax
-    if (graph[node].op != Op::select) continue;
-    const auto [condition, then, otherwise] = graph[node].operands;
-    const auto [lower, higher, unused] = graph[condition].operands;
-    if (graph[condition].op != Op::less && graph[condition].op != Op::less_or_equal) continue;
-    if (!seen.contains(lower) || !seen.contains(higher)) continue;
-    for (const Node side : {lower, higher}) {
-      if (side == then || side == otherwise) note_bound(side, (side == lower) == (side == then));
-    }
-  }
-  return found;
-}
-
 class Rule final : public RuleDefinition {
  public:
   Rule(std::string file, const Definition& model, SynapseHandlers handlers)
@@ -104,7 +51,14 @@ class Rule final : public RuleDefinition {
     }
     place_traces();
     if (level_) check_modulated();
+    if (all_.target_has_priority && read_at_source_)
+      all_.findings.object(
+          all_.at_target,
+          "a higher priority for the target's spikes is not supported, since the source's block "
+          "reads '{}' without a spike of the same step",
+          read_at_source_->variable.name);
     write_handlers();
+    verdict = all_.findings.verdict(file_);
   }
 
   CompiledRule compile(std::span<const double> values) const override {
@@ -144,8 +98,11 @@ class Rule final : public RuleDefinition {
       }
       made.range =
           rule_.level_ ? range_of(made.state.modulator->range) : range_of({at_source[0], at_target[0]});
-      at_source[0] = guarded(at_source[0], made.range.low < 0);
       const Node weight = rule_.all_.variables[0].leaf;
+      made.may_have_other_bound = std::ranges::any_of(std::array{at_source[0], at_target[0]}, [&](Node each) {
+        return hides_bound(graph_, each, weight, made.range);
+      });
+      at_source[0] = guarded(at_source[0], made.range.low < 0);
       made.equations = std::make_shared<RuleEquations>(RuleEquations{
           equations::compile(graph_, std::array{weight, rule_.own_, rule_.source_, rule_.slow_target_},
                              at_target),
@@ -403,11 +360,13 @@ SynapseDescription define_synapse(const Source& source, double step_ms) {
     const Definition model = parse(source.text, source.name);
     SynapseHandlers handlers = work_out_handlers(model, step_ms);
     SynapseDescription description = handlers.description;
+    description.verdict = handlers.findings.verdict(source.file);
     if (const SynapseVariable& weight = handlers.variables[0]; !weight.is_constant() || handlers.drift) {
       description.rule = std::make_shared<Rule>(source.file, model, std::move(handlers));
     } else if (handlers.emitted != weight.leaf) {
       description.rule = define_release(source.file, model, std::move(handlers), step_ms);
     }
+    if (description.rule) description.verdict = description.rule->verdict;
     return description;
   });
 }

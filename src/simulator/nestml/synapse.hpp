@@ -17,7 +17,8 @@ struct SynapseDescription {
   std::vector<std::string> clocks;         ///< The variables that hold the time of the source's last spike.
   /// The parameters that no equation reads, with their defaults. One of them may stand for the delay.
   std::vector<std::pair<std::string, double>> unread;
-  std::string delay;  ///< That one, if the model says so.
+  equations::Verdict verdict;  ///< Also of a model without a rule.
+  std::string delay;           ///< That one, if the model says so.
 };
 
 /// Whether the model passes on spikes with a weight. All these throw an InputError that names the file, the

@@ -33,10 +33,11 @@ class Builder {
       : model_(model),
         made_(made),
         graph_(made.graph),
-        defaults_(model, graph_, step_ms),
-        interpreter_(model, graph_, step_ms) {}
+        defaults_(model, graph_, made.findings, step_ms),
+        interpreter_(model, graph_, made.findings, step_ms) {}
 
   void build() {
+    made_.findings = model_.findings;
     made_.place = made_.at_target = model_.place;
     made_.time = graph_.leaf(Level::state);
     find_roles();
@@ -49,6 +50,7 @@ class Builder {
     if (model_.ports.size() == 1)
       interpreter_.globals["t"] = {{made_.time, {Type::Kind::real, milliseconds}}};
     run(source_, &SynapseVariable::at_source);
+    check_weight();
     sort_ports();
     run(target_, &SynapseVariable::at_target);
     run(modulator_, &SynapseVariable::at_modulator);
@@ -124,6 +126,29 @@ class Builder {
     return name;
   }
 
+  /// The projection's weight must not go to a variable that only holds what is passed on.
+  void check_weight() {
+    const std::string& name = made_.description.weight;
+    bool is_named = name == "w";
+    for (const auto* block : {&model_.state, &model_.parameters}) {
+      for (const Declaration& each : *block) {
+        is_named |= each.is_weight && each.name == name;
+        if (each.is_weight && each.name != name)
+          made_.findings.object(
+              emission_->place,
+              "'{}' has @nest::weight, but the variable '{}' is passed on in its place; pass on "
+              "a term, or declare '{}' within this block",
+              each.name, name, name);
+      }
+    }
+    if (is_named || graph_.depends_on(made_.emitted, {&made_.variables[0].leaf, 1})) return;
+    made_.findings.object(
+        emission_->place,
+        "'{0}' is passed on, and so would get the projection's weight, but this block overwrites "
+        "it unread; declare '{0}' within this block, and call the weight w",
+        name);
+  }
+
   /// A modulator's block changes just one variable. It moves the weight, and the source's block leaves it
   /// alone.
   bool is_modulators(const Handler* handler) {
@@ -157,6 +182,7 @@ class Builder {
       (modulates ? modulator_ : target_) = handler;
     }
     if (target_ != nullptr) made_.at_target = target_->trigger.place;
+    made_.target_has_priority = target_ != nullptr && target_->priority > source_->priority;
     if (made_.drift && modulator_ == nullptr)
       refuse(made_.drift->place, "the weight may change between spikes only with a modulator's port");
   }

@@ -49,6 +49,8 @@ struct SynapseHandlers {
   class WithNumbers;
 
   Graph graph;
+  Findings findings;
+  bool target_has_priority = false;
   SynapseDescription description;     ///< Without the rule.
   Place place, at_source, at_target;  ///< Of the model and its handlers.
   std::vector<RuleDefinition::Parameter> parameters;

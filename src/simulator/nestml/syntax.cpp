@@ -74,9 +74,30 @@ std::string name_of_model(Lines lines) {
   return name;
 }
 
+bool always_returns(const Block& block) {
+  return std::ranges::any_of(block, [](const Statement& each) {
+    return each.kind == Statement::Kind::result ||
+           (always_returns(each.then) && always_returns(each.otherwise));
+  });
+}
+
+/// What follows an `if` that returns becomes its `else`, so that both ways to write it give one graph.
+void nest_behind_returns(Block& block, std::size_t depth) {
+  for (auto each = block.begin(); each != block.end() && depth < deepest_nesting / 4; ++each) {
+    const auto declares = [](const Statement& inner) { return inner.kind == Statement::Kind::declaration; };
+    if (always_returns(each->then) && std::ranges::none_of(each->otherwise, declares)) {
+      std::move(each + 1, block.end(), std::back_inserter(each->otherwise));
+      block.erase(each + 1, block.end());
+    }
+    nest_behind_returns(each->then, depth + 1);
+    nest_behind_returns(each->otherwise, depth + 1);
+  }
+}
+
 class ModelParser {
  public:
-  explicit ModelParser(Lines lines) : declared_(declared_names(lines)) {
+  ModelParser(Lines lines, Findings findings) : declared_(declared_names(lines)) {
+    model_.findings = std::move(findings);
     model_.place = lines[0].tokens[0].place;
     model_.name = name_of_model(lines);
     model_.digest = digest_of_lines(lines);
@@ -109,9 +130,21 @@ class ModelParser {
       LineParser line(each, declared_);
       if (variables != nullptr) {
         append(*variables, line.declarations());
+        note_units(each);
       } else {
         kind == "input" ? read_port(line) : read_equation(line);
       }
+    }
+  }
+
+  /// Of a line of declarations: those of its type, and those behind its numbers.
+  void note_units(const Line& line) {
+    bool is_type = true;
+    for (std::size_t i = 1; i < line.tokens.size(); ++i) {
+      const std::string_view text = line.tokens[i].text;
+      is_type &= text != "=";
+      if ((is_type || line.tokens[i - 1].kind == Token::Kind::number) && Unit::named(text))
+        model_.declared_units.emplace(text);
     }
   }
 
@@ -177,6 +210,7 @@ class ModelParser {
     }
     head.read_type(function.result);
     function.body = body_of(head, lines, 0);
+    nest_behind_returns(function.body, 0);
     model_.functions.push_back(std::move(function));
   }
 
@@ -271,7 +305,8 @@ bool Statement::has(Expression::Kind wanted, std::string_view name) const {
 }
 
 std::vector<std::string> model_names(std::string_view text) {
-  const std::vector<Line> lines = lines_of(text);
+  Findings unused;
+  const std::vector<Line> lines = lines_of(text, unused);
   std::vector<std::string> names;
   for (const Lines model : paragraphs_of(lines)) names.push_back(name_of_model(model));
   if (names.empty()) refuse({}, "this file has no model");
@@ -285,8 +320,9 @@ Definition parse(std::string_view text, std::string_view name) {
     refuse({}, "choose one of this file's models, such as model = {{ file = \"...\", name = \"{}\" }}",
            names[0]);
   }
-  const std::vector<Line> lines = lines_of(text);
-  return ModelParser(paragraphs_of(lines)[position]).take();
+  Findings findings;
+  const std::vector<Line> lines = lines_of(text, findings);
+  return ModelParser(paragraphs_of(lines)[position], std::move(findings)).take();
 }
 
 std::string public_name(std::string_view name) {

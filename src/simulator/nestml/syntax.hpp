@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,7 @@ struct Expression {
   double value = 0;  ///< Of a number, as is the type.
   Type type = {};
   std::size_t depth = 1;
+  bool is_chain = false;  ///< The second comparison of a < b < c.
 };
 
 struct Declaration {
@@ -103,7 +105,9 @@ struct Definition {
   std::vector<InputPort> ports;
   std::vector<Function> functions;
   Block update;
-  std::vector<Handler> on_receive, on_condition;  ///< The highest priority first.
+  std::vector<Handler> on_receive, on_condition;      ///< The highest priority first.
+  std::set<std::string, std::less<>> declared_units;  ///< Those that its blocks of variables name.
+  Findings findings;                                  ///< So far.
 };
 
 /// The model of that name, or without a name the only one. Throws Refusal.

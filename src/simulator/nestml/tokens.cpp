@@ -15,7 +15,7 @@ constexpr std::string_view long_symbols[] = {"//=", "**", "//", "<=", ">=", "=="
 
 class Scanner {
  public:
-  explicit Scanner(std::string_view text) : rest_(text) {}
+  Scanner(std::string_view text, Findings& findings) : rest_(text), findings_(findings) {}
 
   std::vector<Line> lines() {
     if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
@@ -77,9 +77,22 @@ class Scanner {
     take(Token::Kind::symbol, found == std::end(long_symbols) ? 1 : found->size());
   }
 
+  /// Only some editors begin a new line at these, so nothing shows whether what follows is meant to count.
+  void skip_comment() {
+    const std::string_view comment = rest_.substr(0, rest_.find('\n'));
+    for (const std::string_view mark : {"\r", "\xC2\x85", "\xE2\x80\xA8", "\xE2\x80\xA9"}) {
+      const std::size_t at = comment.find(mark);
+      if (at != none && comment.find_first_not_of(" \t\r", at + mark.size()) != none)
+        findings_.object(place_,
+                         "this comment holds an unusual line break (CR, U+0085, U+2028 or U+2029); "
+                         "replace it with an ordinary one");
+    }
+    skip(comment.size());
+  }
+
   void scan() {
     if (has(0, " \t\r")) return skip(1);
-    if (has(0, "#")) return skip(rest_.find('\n'));
+    if (has(0, "#")) return skip_comment();
     if (rest_.starts_with(R"(""")")) return skip(length_until(R"(""")"));
     if (rest_.starts_with("/*")) return skip(length_until("*/"));
     if (has(0, "\\") && has(end_of(" \t\r", 1), "\n")) return skip(end_of(" \t\r", 1) + 1);
@@ -95,6 +108,7 @@ class Scanner {
   }
 
   std::string_view rest_;
+  Findings& findings_;
   Place place_;
   std::size_t open_brackets_ = 0;
   Place first_bracket_;
@@ -104,9 +118,9 @@ class Scanner {
 
 }  // namespace
 
-std::vector<Line> lines_of(std::string_view text) {
+std::vector<Line> lines_of(std::string_view text, Findings& findings) {
   if (text.size() > most_text_bytes) refuse({}, "a NESTML file may have at most {} bytes", most_text_bytes);
-  return Scanner(text).lines();
+  return Scanner(text, findings).lines();
 }
 
 }  // namespace spikemux::sim::nestml

@@ -25,6 +25,6 @@ struct Line {
 };
 
 /// They refer to the text.
-std::vector<Line> lines_of(std::string_view text);
+std::vector<Line> lines_of(std::string_view text, Findings& findings);
 
 }  // namespace spikemux::sim::nestml

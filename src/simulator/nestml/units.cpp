@@ -16,8 +16,8 @@ constexpr std::pair<std::string_view, Unit> base_units[] = {
     {"A", {{0, 0, 0, 1}}},
     {"K", {{0, 0, 0, 0, 1}}},
     {"mol", {{0, 0, 0, 0, 0, 1}}},
-    {"Hz", per_second},
-    {"Bq", per_second},
+    {"Hz", {{0, 0, -1}}},
+    {"Bq", {{0, 0, -1}}},
     {"l", {{3}, -3}},
     {"L", {{3}, -3}},
     {"N", {{1, 1, -2}}},
@@ -36,9 +36,7 @@ constexpr std::pair<std::string_view, double> prefixes[] = {
     {"", 0},   {"a", -18}, {"f", -15}, {"p", -12}, {"n", -9}, {"u", -6}, {"m", -3},
     {"c", -2}, {"d", -1},  {"k", 3},   {"M", 6},   {"G", 9},  {"T", 12}};
 
-}  // namespace
-
-std::optional<Unit> Unit::named(std::string_view name) {
+std::optional<Unit> look_up(std::string_view name) {
   for (const auto& [prefix, decades] : prefixes) {
     for (const auto& [base, unit] : base_units) {
       if (name.starts_with(prefix) && name.substr(prefix.size()) == base) return unit.times({{}, decades});
@@ -47,20 +45,32 @@ std::optional<Unit> Unit::named(std::string_view name) {
   return {};
 }
 
-bool Unit::is_foreign() const {
-  return std::ranges::any_of(std::array{"ms", "mV", "pA", "nS", "pF", "GOhm"}, [&](const char* name) {
-    return factor_to(named(name).value()).value_or(1) != 1;
-  });
+/// 0 if NEST has no unit for this kind of quantity.
+double decades_above_nests(const Unit& unit) {
+  for (const char* name : {"ms", "mV", "pA", "nS", "pF", "GOhm"}) {
+    if (const Unit own = look_up(name).value(); own.powers == unit.powers) return unit.decades - own.decades;
+  }
+  return 0;
 }
 
+}  // namespace
+
+std::optional<Unit> Unit::named(std::string_view name) {
+  std::optional<Unit> unit = look_up(name);
+  if (unit) unit->rescaling = decades_above_nests(*unit);
+  return unit;
+}
+
+bool Unit::is_foreign() const { return decades_above_nests(*this) != 0; }
+
 Unit Unit::times(const Unit& other) const {
-  Unit product = {powers, decades + other.decades};
+  Unit product = {powers, decades + other.decades, rescaling + other.rescaling};
   for (std::size_t i = 0; i < powers.size(); ++i) product.powers[i] += other.powers[i];
   return product;
 }
 
 Unit Unit::to_the(double exponent) const {
-  Unit power = {powers, decades * exponent};
+  Unit power = {powers, decades * exponent, rescaling * exponent};
   for (double& each : power.powers) each *= exponent;
   return power;
 }

@@ -22,7 +22,8 @@ struct Inexactness {
 struct NeuronParameter {
   /// The values that it may take. A flag is 0 or 1. A duration is in ms for users, and reaches the neuron
   /// model rounded up to whole steps.
-  enum class Form { any, positive, not_negative, duration, flag, fraction };
+  /// A boolean in NESTML is a flag_or_number, since arrays of the state hold it as 0 or 1.
+  enum class Form { any, positive, not_negative, duration, flag, fraction, flag_or_number };
 
   /// Set in every key that comes from a name. The other keys are positions in release 0.2.1's list.
   static constexpr std::uint32_t named_key = 1U << 31;

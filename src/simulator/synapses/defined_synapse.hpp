@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "simulator/equations/verdict.hpp"
 #include "simulator/synapses/learning_rule.hpp"
 
 namespace spikemux::sim {
@@ -19,7 +20,8 @@ struct CompiledRule {
   /// The time constants of the target's two traces, if it reads them. They take the place of the target's
   /// own.
   std::optional<double> tau_minus, tau_minus_triplet;
-  WeightRange range;  ///< On one side of 0, and open where the rule has no bound.
+  WeightRange range;                  ///< On one side of 0, and open where the rule has no bound.
+  bool may_have_other_bound = false;  ///< In a form that is not known as one.
   std::shared_ptr<const RuleEquations> equations;  ///< Short-term plasticity has only these.
 };
 
@@ -38,6 +40,7 @@ class RuleDefinition {
   std::string name;
   std::uint64_t content = 0;  ///< The digest that identifies it.
   Plasticity plasticity = Plasticity::learning;
+  equations::Verdict verdict;
   std::vector<Parameter> parameters;
   /// For short-term plasticity: the parameters with the first values of a SourceTrace's members.
   std::vector<std::size_t> kept_in_trace;

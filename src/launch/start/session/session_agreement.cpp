@@ -19,6 +19,7 @@
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "launch/witness/open_witness.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -425,6 +426,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   job_.witness = witness_options(request_, agreed.model, job_.settings,
                                  found_steps_.witness.value_or(WitnessName()).address);
   job_.witness.open = witness_opener(named_witness_);
+  sim::refuse_objections(job_.model);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_, job_.folder);
   job_.largest_live_share = largest_live_share(job_.model, job_.settings, group_);

@@ -113,6 +113,24 @@ double varying_share(const NeuronValue& value, double span) {
   return static_cast<double>(varying) / static_cast<double>(list->size());
 }
 
+/// Of a model that a user has defined, in which one parameter may enter any number of them.
+double varying_coefficients(const Model& model, const Population& population) {
+  constexpr std::uint64_t samples = 8;
+  std::vector<SourceId> neurons(samples);
+  for (std::uint64_t i = 0; i < samples; ++i)
+    neurons[i] = population.neurons.first + static_cast<SourceId>(mix(i) % population.neurons.size);
+  std::ranges::sort(neurons);
+  const std::vector<NeuronSetup> setups = set_up_neurons(model, population, neurons);
+  double count = 0;
+  for (std::size_t i = 0; i < population.model->coefficients; ++i) {
+    const auto differs = [&](const NeuronSetup& each) {
+      return each.coefficients[i] != setups[0].coefficients[i];
+    };
+    count += std::ranges::any_of(setups, differs) ? 1 : 0;
+  }
+  return count;
+}
+
 }  // namespace
 
 class NeuronGroup::Impl {
@@ -413,6 +431,8 @@ double NeuronGroup::predict_bytes(const Model& model, double share, unsigned gro
       // The positive ones are capacitances and time constants, which enter several coefficients.
       coefficients += varying * (parameter.form == NeuronParameter::Form::positive ? 4 : 1);
     }
+    if (population.model->equations != nullptr && most_varying > 0)
+      coefficients = std::max(coefficients, most_varying * varying_coefficients(model, population));
     doubles += std::min(coefficients, most_varying * static_cast<double>(population.model->coefficients));
     for (const auto& [key, values] : population.port_parameters)
       doubles += std::ranges::count_if(values, varies) * population.model->each_port.coefficients;

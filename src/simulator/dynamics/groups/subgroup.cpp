@@ -430,7 +430,8 @@ Subgroup::Subgroup(NeuronShape neuron_shape, std::span<const NeuronSetup> neuron
   std::vector<double> common = neurons.front().coefficients;
   for (const NeuronSetup& neuron : neurons) {
     for (std::size_t index = 0; index < coefficients; ++index) {
-      if (neuron.coefficients[index] != common[index]) common[index] = nan;
+      const double own = neuron.coefficients[index];  // A user's equation may divide by 0 or by -0.
+      if (own != common[index] || std::signbit(own) != std::signbit(common[index])) common[index] = nan;
     }
   }
   lines += std::ranges::count_if(common, [](double value) { return std::isnan(value); });

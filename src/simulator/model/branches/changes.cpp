@@ -9,6 +9,7 @@
 #include "simulator/model/document/population_names.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/synapse_values.hpp"
+#include "simulator/model/values/numbered_lists.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
@@ -71,6 +72,7 @@ struct Documents {
   toml::table origin;
   toml::table branch;
   std::vector<std::string> restart_keys = {};  ///< By their sections' names.
+  std::set<std::string> used_keys = {};        ///< Those that name an initial value.
 };
 
 /// A parameter of a population or synapse type.
@@ -81,34 +83,50 @@ struct Parameter {
   std::string_view section;
   std::string_view name;
   bool is_initial = false;
+  std::string_view array = {};  ///< The numbered list that it is in, if any, ...
+  std::size_t entry = 0;        ///< ... and where.
 
   const toml::node* find_in(const toml::table& document) const {
-    return document[kind][table]["params"][name].node();
+    const auto params = document[kind][table]["params"];
+    return params[name] || array.empty() ? params[name].node() : params[array][entry].node();
+  }
+
+  bool is_named_by(std::string_view restart_key) const {
+    const auto key_of = [&](std::string_view last) {
+      return fmt::format("{}.{}.params.{}", kind, section, last);
+    };
+    return is_initial && (restart_key == key_of(name) || (!array.empty() && restart_key == key_of(array)));
   }
 
   /// --restart asks for a restart, and so does a --set of an initial value.
   bool is_asked_for(const Documents& documents) const {
-    const std::string key = fmt::format("{}.{}.params.{}", kind, section, name);
-    if (is_initial && std::ranges::count(documents.restart_keys, key) > 0) return true;
+    if (std::ranges::any_of(documents.restart_keys, std::bind_front(&Parameter::is_named_by, this)))
+      return true;
     const toml::node* value = find_in(documents.branch);
     return is_initial && value != nullptr && is_from_option(*value);
   }
 
-  Change change(std::string_view before, std::string_view now) const {
+  Change change(std::string_view before, std::string_view now, Documents& documents) const {
     const std::string key = fmt::format("params.{}", name);
     const std::string subject = fmt::format("{}.{}", kind, section);
     if (!is_initial) return {kind, position, position, key, describe_change(subject, key, before, now)};
-    return {kind,
-            position,
-            position,
-            key,
-            fmt::format("{}.{}: the state is set to {}", subject, key, now),
-            Restart{std::string(kind), position, std::string(name)}};
+    Change made = {kind,
+                   position,
+                   position,
+                   key,
+                   fmt::format("{}.{}: the state is set to {}", subject, key, now),
+                   Restart{std::string(kind), position, std::string(name)}};
+    for (const std::string& each : documents.restart_keys) {
+      if (!is_named_by(each)) continue;
+      made.is_named_by_restart = true;
+      documents.used_keys.insert(each);
+    }
+    return made;
   }
 };
 
 /// A type's new value also reaches its copies.
-void add_synapse_types(const Model& origin, const Model& branch, const Documents& documents,
+void add_synapse_types(const Model& origin, const Model& branch, Documents& documents,
                        std::vector<Change>& changes) {
   for (std::size_t type = 1; type < branch.synapse_types.size(); ++type) {
     const SynapseTypeSpec& now = branch.synapse_types[type];
@@ -117,7 +135,7 @@ void add_synapse_types(const Model& origin, const Model& branch, const Documents
                                    now.name,       name, role_of(now.model, name) == SynapseRole::initial};
       const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
       if (before != value || parameter.is_asked_for(documents))
-        changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
+        changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value), documents));
     });
     for (const char* key : {"schedule", "normalization", "individual", "silent", "visits"}) {
       const auto part_of = [&](const toml::table& document) {
@@ -161,21 +179,29 @@ std::vector<NeuronValue> entries_of(const Population& population, const NeuronPa
   return values;
 }
 
-void add_populations(const Model& origin, const Model& branch, const Documents& documents,
+void add_populations(const Model& origin, const Model& branch, Documents& documents,
                      std::vector<Change>& changes) {
   for (std::size_t at = 0; at < branch.populations.size(); ++at) {
     const Population& now = branch.populations[at];
+    const NumberedLists lists = numbered_lists(*now.model);
     const auto add = [&](const NeuronParameter& each, std::span<const NeuronValue> before,
                          std::span<const NeuronValue> after) {
-      const Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
-      const auto describe = [&](const toml::table& document) {
+      Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
+      for (const auto& [array, list] : lists) {
+        const std::size_t entry = std::ranges::find(list, &each) - list.begin();
+        if (entry < list.size()) std::tie(parameter.array, parameter.entry) = std::pair(array, entry);
+      }
+      const auto describe = [&](const toml::table& document, std::span<const NeuronValue> values) {
         const toml::node* value = parameter.find_in(document);
         if (value != nullptr) return describe_value(value);
+        if (const auto* padding = std::get_if<Distribution>(&values[0]); padding && !parameter.array.empty())
+          return fmt::to_string(padding->mean);
         return each.list_length > 0 ? "the default" : fmt::to_string(each.default_value);
       };
       if (!std::ranges::equal(before, after, {}, value_digest, value_digest) ||
           parameter.is_asked_for(documents))
-        changes.push_back(parameter.change(describe(documents.origin), describe(documents.branch)));
+        changes.push_back(parameter.change(describe(documents.origin, before),
+                                           describe(documents.branch, after), documents));
     };
     const Population& before = origin.populations[at];
     for (const NeuronParameter& each : now.model->parameters) {
@@ -200,14 +226,10 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
   add_synapse_values(origin, branch, changes);
   add_populations(origin, branch, documents, changes);
   for (std::size_t at = 0; at < documents.restart_keys.size(); ++at) {
-    const auto named = std::ranges::find_if(changes, [&](const Change& each) {
-      return each.restart && each.text.starts_with(documents.restart_keys[at] + ":");
-    });
-    if (named == changes.end()) {
+    if (!documents.used_keys.contains(documents.restart_keys[at])) {
       throw InputError(fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m",
                                    overrides.restart_keys[at]));
     }
-    named->is_named_by_restart = true;
   }
   add_sections("population", documents.origin, documents.branch, changes);
   take_population_names(documents.origin, documents.branch);
@@ -222,10 +244,12 @@ bool is_initial_value(const Model& model, std::string_view kind, std::size_t at,
     return type < model.synapse_types.size() &&
            role_of(model.synapse_types[type].model, name) == SynapseRole::initial;
   }
-  return kind == "population" && at < model.populations.size() &&
-         std::ranges::any_of(model.populations[at].model->parameters, [&](const NeuronParameter& each) {
-           return each.is_initial && each.name == name;
-         });
+  if (kind != "population" || at >= model.populations.size()) return false;
+  const NeuronModel& neuron = *model.populations[at].model;
+  const NumberedLists lists = numbered_lists(neuron);
+  if (lists.contains(name)) return std::ranges::any_of(lists.at(name), &NeuronParameter::is_initial);
+  return std::ranges::any_of(
+      neuron.parameters, [&](const NeuronParameter& each) { return each.is_initial && each.name == name; });
 }
 
 }  // namespace spikemux::sim

@@ -2,6 +2,7 @@
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
 #include "simulator/model/removed_pairs.hpp"
+#include "simulator/model/sections/population_draws.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/synapse_values.hpp"
 #include "simulator/numerics/expression.hpp"
@@ -119,7 +120,8 @@ class Digester {
     if (!p.frozen.empty())
       (*this)(std::string_view("frozen"), std::vector<int>(p.frozen.begin(), p.frozen.end()));
     if (p.layer) (*this)(std::string_view("positions"), p.layer->digest());
-    if (p.old_first) (*this)(std::string_view("old_first"), *p.old_first);
+    // Stored digests lack it for mere noise. It follows from the streams and sizes.
+    if (p.old_first && draws_parameters(p)) (*this)(std::string_view("old_first"), *p.old_first);
   }
   void add(const RemovedPairs::Block& block) { (*this)(block.sources, block.targets); }
   void add(const Projection& p) {

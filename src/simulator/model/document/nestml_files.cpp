@@ -33,6 +33,13 @@ std::optional<std::string> text_of(const std::filesystem::path& folder, const st
   return {};
 }
 
+/// Whether another file has been named since the text was given.
+bool is_outdated(const toml::table& model) {
+  const toml::node *file = model.get("file"), *text = model.get("text"), *source = model.get("text_of");
+  if (file == nullptr || text == nullptr || is_from_option(*text)) return false;
+  return is_from_option(*file) || (source != nullptr && !are_equal(source, file));
+}
+
 }  // namespace
 
 void include_nestml_files(toml::table& document, const std::filesystem::path& folder) {
@@ -40,6 +47,8 @@ void include_nestml_files(toml::table& document, const std::filesystem::path& fo
   for (const char* kind : {"synapse_type", "population"}) {
     for (toml::table* section : sections_of(document, kind)) {
       const auto model = (*section)["model"];
+      if (toml::table* given = model.as_table(); given != nullptr && is_outdated(*given))
+        given->erase("text");
       if (!model || !names_nestml(*model.node()) || model["text"]) continue;
       const auto file = (model.is_table() ? model["file"] : model).value<std::string>();
       if (!file) continue;
@@ -48,6 +57,7 @@ void include_nestml_files(toml::table& document, const std::filesystem::path& fo
       if (!text) continue;
       if (!model.is_table()) section->insert_or_assign("model", toml::table{{"file", *file}});
       (*section)["model"].as_table()->insert("text", *text);
+      (*section)["model"].as_table()->insert_or_assign("text_of", *file);
     }
   }
 }

@@ -4,17 +4,13 @@
 
 #include <algorithm>
 
+#include "simulator/model/sections/population_draws.hpp"
+
 namespace spikemux::sim {
 namespace {
 
 bool draws_from_stream(const Population& population) {
-  const auto in_entry = [](const auto& entry) { return takes_populations_stream(entry.second); };
-  const auto in_a_port = [](const auto& entry) {
-    return std::ranges::any_of(entry.second, takes_populations_stream);
-  };
-  return std::ranges::any_of(population.parameters, in_entry) ||
-         std::ranges::any_of(population.port_parameters, in_a_port) ||
-         (population.tau_minus_at_spikes && takes_populations_stream(*population.tau_minus_at_spikes));
+  return draws_parameters(population) || draws_noise(population);
 }
 
 /// A lower one may be an old position, however many populations have been removed since.
@@ -43,10 +39,11 @@ void note_vain_places(const std::vector<Table>& sections, Stream ordered, Model&
     model.vain_keys.push_back(
         {field->origin(),
          fmt::format(
-             "stream {} cannot keep the random parameters of population '{}' if one before it is removed or "
+             "stream {} cannot keep the {} of population '{}' if one before it is removed or "
              "resized; for values that no other population changes, give it a stream of {} or more, or "
              "put draws = \"by-name\" under [simulation]{}",
-             stream, population.name, lowest_own_stream(model), as_it_is)});
+             stream, draws_parameters(population) ? "random parameters" : "noise", population.name,
+             lowest_own_stream(model), as_it_is)});
   }
 }
 
@@ -67,7 +64,7 @@ void find_old_places(const Table& document, Model& model) {
       if (draws && (has_moved || first != population.neurons.first)) population.old_first = first;
       first += population.neurons.size;
       ++next;
-    } else if (draws && has_moved) {
+    } else if (draws_parameters(population) && has_moved) {  // For noise, see note_vain_places().
       throw InputError(fmt::format(
           "{0}: stream {1} cannot keep the random parameters of population '{2}', since those depend on the "
           "size of the population that had position {3}, and none has stream {3}; put '{2}' back behind the "

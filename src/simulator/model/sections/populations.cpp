@@ -7,6 +7,7 @@
 #include "simulator/model/sections/positions.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/values/nestml_source.hpp"
+#include "simulator/model/values/numbered_lists.hpp"
 #include "simulator/model/values/values.hpp"
 #include "simulator/nestml/library.hpp"
 #include "simulator/nestml/neuron.hpp"
@@ -142,7 +143,7 @@ using DefinedModels = std::map<nestml::Source, std::shared_ptr<const NeuronModel
 void read_defined_model(const Field& field, const ModelDraft& draft, DefinedModels& defined,
                         Population& population) {
   const auto [entry, is_new] = defined.try_emplace(read_nestml_source(field, draft.folder));
-  if (is_new) entry->second = nestml::define_neuron(entry->first, draft.model.step_ms, draft.model.seed);
+  if (is_new) entry->second = nestml::define_neuron(entry->first, draft.model.step_ms);
   population.defined_model = entry->second;
   population.model = entry->second.get();
   population.ports = std::max<Port>(1, population.model->port_names.size());
@@ -156,36 +157,17 @@ const NeuronModel* read_neuron_model(const Field& field) {
   return field.choice("neuron model", models);
 }
 
-using NumberedLists = std::map<std::string_view, std::vector<const NeuronParameter*>>;
-
-/// In NESTML, the parameters q_1, q_2 and so on can be given as one array q.
-NumberedLists numbered_lists(const NeuronModel& model) {
-  NumberedLists lists;
-  const auto find = [&](std::string_view name) {
-    const auto found = std::ranges::find(model.parameters, name, &NeuronParameter::name);
-    return found == model.parameters.end() ? nullptr : &*found;
-  };
-  for (const NeuronParameter& head : model.parameters) {
-    if (model.equations == nullptr || !head.name.ends_with("_1")) continue;
-    const std::string_view name = head.name.substr(0, head.name.size() - 2);
-    if (find(name) != nullptr) continue;
-    std::vector<const NeuronParameter*>& list = lists[name];
-    while (const NeuronParameter* next = find(fmt::format("{}_{}", name, list.size() + 1)))
-      list.push_back(next);
-  }
-  return lists;
-}
-
-/// The entries that an array lacks get the default of the last.
-void read_numbered_lists(const Table& params, const NumberedLists& lists, Population& population,
-                         const Model& model) {
+/// In the library's neurons, as in NEST, an array is the whole list, and the last entry's default marks those
+/// that it lacks. In a user's text, those keep their defaults.
+void read_numbered_lists(const Table& params, const NumberedLists& lists, bool are_whole,
+                         Population& population, const Model& model) {
   for (const auto& [name, list] : lists) {
     const std::optional<Field> field = params.find(name);
     if (!field) continue;
     if (!field->node().is_array() || field->elements().size() > list.size())
       field->must_be(fmt::format("an array of at most {} entries", list.size()));
     const std::vector<Field> entries = field->elements();
-    for (std::size_t i = 0; i < list.size(); ++i) {
+    for (std::size_t i = 0; i < (are_whole ? list.size() : entries.size()); ++i) {
       if (params.find(list[i]->name)) field->refuse(fmt::format("give either {} or {}", name, list[i]->name));
       population.parameters[list[i]->key] = i < entries.size()
                                                 ? read_value(entries[i], *list[i], population, model)
@@ -207,7 +189,7 @@ void read_parameters(const Table& table, Population& population, const Model& mo
   const NumberedLists lists = numbered_lists(*population.model);
   for (const auto& [name, list] : lists) names.push_back(name);
   params.allow_only(names, fmt::format("parameter of {}", population.model->name));
-  read_numbered_lists(params, lists, population, model);
+  read_numbered_lists(params, lists, names_library_model(table.get("model").node()), population, model);
   for (const NeuronParameter& parameter : population.model->parameters) {
     if (const auto field = params.find(parameter.name); field && parameter.list_length == 0) {
       population.parameters[parameter.key] = read_value(*field, parameter, population, model);
@@ -263,7 +245,8 @@ std::vector<bool> read_flags(const std::optional<Field>& field, std::uint32_t si
 
 double read_parameter(const Field& field, const NeuronParameter& parameter, double step_ms) {
   const Form form = parameter.form;
-  if (form == Form::flag) return field.flag() ? 1 : 0;
+  if (form == Form::flag || (form == Form::flag_or_number && field.node().is_boolean()))
+    return field.flag() ? 1 : 0;
   const double value = field.number_or(parameter.allowed_infinity);
   if (form == Form::positive && value <= 0) field.must_be("above 0");
   if (form == Form::not_negative && value < 0) field.must_be("at least 0");

@@ -12,10 +12,14 @@ namespace {
 
 constexpr std::string_view built_in_type = StaticSynapse::name;
 
-SynapseModel read_model(const Field& name, const ModelDraft& draft) {
-  if (names_nestml(name.node()))
-    return defined_model(
-        nestml::define_synapse(read_nestml_source(name, draft.folder), draft.model.step_ms).rule);
+SynapseModel read_model(const Field& name, ModelDraft& draft) {
+  if (names_nestml(name.node())) {
+    const nestml::SynapseDescription made =
+        nestml::define_synapse(read_nestml_source(name, draft.folder), draft.model.step_ms);
+    if (!made.rule && !made.verdict.objection.empty())  // It has no definition that could keep that.
+      draft.model.vain_keys.push_back({name.origin(), made.verdict.objection});
+    return defined_model(made.rule);
+  }
   std::vector<Named<SynapseModel>> models;
   models.reserve(synapse_models().size());
   for (const SynapseModel& model : synapse_models()) models.emplace_back(name_of(model), model);
@@ -60,7 +64,7 @@ void read_parameters(const Table& params, SynapseModel& model) {
   }
 }
 
-SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
+SynapseModel starting_point(const Table& table, ModelDraft& draft) {
   const auto parent = table.find("copy_of");
   const auto model = table.find("model");
   if (parent.has_value() == model.has_value()) table.refuse("a synapse type needs either model or copy_of");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/sections/population_draws.hpp"
 #include "simulator/model/sections/sections.hpp"
 #include "simulator/model/sections/twins.hpp"
 
@@ -70,7 +71,8 @@ void note_overruled(const std::vector<Table>& sections, const std::set<Stream>& 
 void note_overruled_streams(const Table& document, Model& model) {
   if (document.quirks().has(Quirk::ignored_streams)) return;
   note_overruled(
-      document.tables("population"), {}, [](std::size_t) { return false; }, model);
+      document.tables("population"), {}, [&](std::size_t at) { return draws_noise(model.populations[at]); },
+      model);
   note_overruled(
       document.tables("projection"), {},
       [&](std::size_t at) { return draws_pairs(model.projections[at].rule); }, model);

@@ -10,10 +10,15 @@ bool names_nestml(const toml::node& model) {
   return model.is_table() || name.ends_with(".nestml") || nestml::library_text(name).has_value();
 }
 
+bool names_library_model(const toml::node& model) {
+  const toml::node_view name = model.is_table() ? toml::node_view(model)["file"] : toml::node_view(model);
+  return nestml::library_text(name.value_or(std::string_view())).has_value();
+}
+
 nestml::Source read_nestml_source(const Field& model, const std::filesystem::path& folder) {
   std::optional<Table> table;
   if (model.node().is_table()) table = model.table();
-  if (table) table->allow_only({"file", "text", "name"});
+  if (table) table->allow_only({"file", "text", "name", "text_of"});
   if (const auto text = table ? table->find("text") : std::nullopt) {
     const auto file = table->find("file"), name = table->find("name");
     return {file ? file->text() : "the NESTML text", text->text(), name ? name->text() : ""};

@@ -1,0 +1,188 @@
+"""What a model file says about its neurons in NESTML: their files, arrays, flags and streams."""
+
+import json
+import re
+import shutil
+
+import pytest
+from known_bugs import demand, open_bug
+
+COPYING = """model cell:
+    parameters:
+        tau_1 ms = 2 ms
+        tau_2 ms = 5 ms
+        tau_3 ms = 100 ms
+    state:
+        x ms = 0 ms
+    update:
+        x = %s
+"""
+METER = 'recorder = [{ name = "meter", model = "multimeter", target = "n", record_from = ["%s"] }]\n'
+
+
+def write(lab, population, recorded="x", duration=2):
+    (lab.path / "model.toml").write_text(
+        f"simulation = {{ duration_ms = {duration} }}\n"
+        f'population = [{{ name = "n", size = 1, {population} }}]\n' + METER % recorded
+    )
+
+
+def last_sample(lab, run):
+    return float(lab.call("traces", run, "--recorder", "meter").stdout.splitlines()[-1].split(",")[-1])
+
+
+@pytest.mark.parametrize("model", ['"a.nestml"', '{ file = "a.nestml" }'])
+def test_another_file_brings_its_own_text(lab, model):
+    for name, value in {"a": "1 ms", "b": "2 ms"}.items():
+        (lab.path / f"{name}.nestml").write_text(COPYING % value)
+    write(lab, f"model = {model}")
+    lab.call("run", "model.toml", "--out", "set", "--set", "population.n.model.file=b.nestml")
+    assert last_sample(lab, "set") == 2
+    missing = lab.call("plan", "model.toml", "--set", "population.n.model.file=c.nestml", expect=2)
+    assert "cannot read c.nestml" in missing.stderr
+
+    shutil.copy(lab.path / "set/model/model.toml", lab.path / "copy.toml")
+    (lab.path / "b.nestml").unlink()
+    lab.call("run", "copy.toml", "--out", "copied")
+    text = (lab.path / "copy.toml").read_text()
+    (lab.path / "copy.toml").write_text(re.sub(r"(file = .)b", r"\1a", text))
+    lab.call("run", "copy.toml", "--out", "edited")
+    assert (last_sample(lab, "copied"), last_sample(lab, "edited")) == (2, 1)
+
+
+def test_a_carriage_return_ends_a_line_and_its_comment(lab):
+    (lab.path / "a.nestml").write_bytes(
+        (COPYING % "1 ms  # First.\n        x = 2 ms").replace("\n", "\r").encode()
+    )
+    write(lab, 'model = "a.nestml"')
+    lab.call("run", "model.toml", "--out", "run")
+    assert last_sample(lab, "run") == 2
+
+
+def test_a_short_array_leaves_further_parameters_their_defaults(lab):
+    (lab.path / "a.nestml").write_text(COPYING % "tau_1 + tau_2")
+    write(lab, 'model = "a.nestml", params = { tau = [3] }')
+    lab.call("run", "model.toml", "--out", "run")
+    assert last_sample(lab, "run") == 8
+
+
+@pytest.mark.parametrize("command", ["run", "reference", "plan"])
+def test_no_command_simulates_a_text_whose_meaning_would_be_a_guess(lab, command):
+    (lab.path / "a.nestml").write_text(COPYING % "tau_1 < x < tau_2 ? 1 ms : 0 ms")
+    write(lab, 'model = "a.nestml"')
+    out = () if command == "plan" else ("--out", "run")
+    assert "a.nestml:9:23: a chain of comparisons" in lab.call(command, "model.toml", *out, expect=2).stderr
+
+
+def test_a_normalization_refuses_a_bound_that_it_cannot_know(lab):
+    (lab.path / "rule.nestml").write_text(
+        "model rule:\n state:\n  w real = 1\n input:\n  p <- spike\n onReceive(p):\n"
+        "  w = w / 9 > 1 ? 9 : w + 1\n  emit_spike(w)\n"
+    )
+    (lab.path / "model.toml").write_text("""
+simulation = { duration_ms = 2 }
+synapse_type = [{ name = "own", model = "rule.nestml" }]
+population = [{ name = "n", size = 1, model = "iaf_psc_exp" }]
+projection = [{ source = "n", target = "n", rule = "all_to_all", synapse_type = "own" }]
+""")
+    lab.call("plan", "model.toml")
+    rounds = "synapse_type.own.normalization={ interval = 1, mean = 20 }"
+    assert "must know the bounds" in lab.call("plan", "model.toml", "--set", rounds, expect=2).stderr
+
+
+def test_a_branch_sets_and_restarts_an_array_of_initial_values(lab):
+    write(lab, 'model = "gif_psc_exp", params = { sfa = [4, 1], tau_sfa = [10, 20] }', "E_sfa", 10)
+    lab.call("run", "model.toml", "--out", "run")
+    key = "population.n.params.sfa"
+    samples = {}
+    for name, options in {
+        "array": ("--set", f"{key}=[4, 1]"),
+        "restart": ("--restart", key),
+        "each": ("--restart", f"{key}_1", "--restart", f"{key}_2"),
+    }.items():
+        done = lab.call("branch", "run", "--out", name, "--duration", 20, *options)
+        assert "sfa_1: the state is set to 4" in done.stdout + done.stderr
+        samples[name] = last_sample(lab, name)
+    assert set(samples.values()) == {last_sample(lab, "run")}
+
+
+def test_a_boolean_with_a_condition_takes_true_and_false(lab):
+    flags = "spike_dependent_threshold = true, after_spike_currents = %s, adapting_threshold = %s"
+    for values, message in {
+        ("true", "true"): "",
+        ("false", "true"): "the condition on",
+        ("true", 2): "boolean",
+    }.items():
+        write(lab, f'model = "glif_cond", params = {{ {flags % values} }}', "V_m")
+        assert message in lab.call("plan", "model.toml", expect=2 if message else 0).stderr
+
+
+def test_noise_follows_its_populations_name_and_stream(lab):
+    def population(name, size=5, more=""):
+        keys = 'model = "gif_psc_exp"\nparams = { I_e = 170 }'
+        return f'[[population]]\nname = "{name}"\nsize = {size}\n{keys}\n{more}\n'
+
+    def spikes(command, draws, first_id, *populations):
+        head = f'[simulation]\nduration_ms = 100\ndraws = "{draws}"\n'
+        (lab.path / "model.toml").write_text(head + "".join(populations))
+        shutil.rmtree(lab.path / "run", ignore_errors=True)
+        lab.call(command, "model.toml", "--out", "run")
+        rows = lab.call("spikes", "run", "--population", "g").stdout.splitlines()
+        return [(int(neuron) - first_id, step) for neuron, step in map(str.split, rows)]
+
+    alone = spikes("reference", "by-name", 1, population("g"))
+    assert len(alone) > 5
+    assert spikes("run", "by-name", 4, population("a", 3), population("g"), population("b")) == alone
+    assert spikes("run", "by-name", 1, population("g", more="stream = 1")) != alone
+
+    first = spikes("run", "by-position", 1, population("g"), population("a", 3))
+    moved = population("a", 3, "stream = 1"), population("g", more="stream = 0")
+    assert spikes("run", "by-position", 4, *moved) == first
+    own = population("g", more="stream = 1000")
+    assert (
+        spikes("run", "by-position", 4, population("a", 3), own)
+        == spikes("run", "by-position", 1, own)
+        != first
+    )
+
+
+def test_neurons_that_differ_in_the_sign_of_a_zero_share_no_coefficient(lab):
+    (lab.path / "a.nestml").write_text(
+        "model m:\n parameters:\n  a, b real = 0\n state:\n  x, y real = 1\n"
+        " update:\n  x = y / (a * b) > 0 ? 1 : 2\n"
+    )
+    write(lab, 'model = "a.nestml", params = { b = [1, -1] }')
+    lab.call("run", "model.toml", "--out", "run", "--set", "population.n.size=2", "--workers", 1)
+    assert last_sample(lab, "run") == 2
+
+
+def test_plan_counts_each_coefficient_that_a_drawn_parameter_enters(lab):
+    count, size = 12, 1_000_000
+    state = "".join(f"  v{i} real = 0\n" for i in range(count))
+    ring = "".join(f"  v{i}' = (v{(i + 1) % count} - 2 * v{i}) / tau\n" for i in range(count))
+    (lab.path / "a.nestml").write_text(
+        f"model ring:\n parameters:\n  tau ms = 1 ms\n state:\n{state}"
+        f" equations:\n{ring} update:\n  integrate_odes()\n"
+    )
+
+    def planned_bytes(tau):
+        write(lab, f'model = "a.nestml", params = {{ tau = {json.dumps(tau)} }}', "v0")
+        plan = lab.call("plan", "model.toml", "--set", f"population.n.size={size}", "--processes", 1).stdout
+        number, unit = re.search(r"peak memory\s+([\d.]+) (MB|GB)", plan).groups()
+        return float(number) * {"MB": 1e6, "GB": 1e9}[unit]
+
+    assert planned_bytes("uniform(1, 2)") - planned_bytes(1.5) == pytest.approx(size * count**2 * 8, rel=0.1)
+
+
+@open_bug(2824, "a variable that is beyond its bound gets a step's spikes as one")
+def test_each_spike_of_a_step_meets_the_bound(lab):
+    (lab.path / "a.nestml").write_text(
+        "model m:\n state:\n  x real = -5\n input:\n  spikes <- spike\n"
+        " onReceive(spikes):\n  x = max(0, x + get_weight(spikes, t))\n"
+    )
+    write(lab, 'model = "a.nestml"', duration=4)
+    spike = '{ model = "spike_generator", target = "n", spike_times = [1], weight = 1 }'
+    with (lab.path / "model.toml").open("a") as file:
+        file.write(f"stimulus = [{spike}, {spike}]\n")
+    done = lab.call("run", "model.toml", "--out", "run", expect=None)
+    demand("onReceive" in done.stderr or last_sample(lab, "run") == 1)
