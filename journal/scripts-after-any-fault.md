@@ -71,4 +71,4 @@ A later job also saves and loads once more, and writes the answers twice, which 
 
 ## How it was tested
 
-`tests/promises/sweep_cases.py` gives a sweep of four trials five or six jobs. Each job meets a killed rank or launcher, and then a time limit, a kill, a full disk, a power loss or a lost disk.
+`tests/promises/sweep_cases.py` gives a sweep of four trials 13 or 16 jobs, on one to three machines. A job meets a killed rank or launcher, and then a time limit, a kill, a full disk, a power loss or a lost disk. The next two are ended while they return. No seed has failed so far.

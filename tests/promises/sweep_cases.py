@@ -47,6 +47,9 @@ class Sweep:
             lines = self._boxes[0].command.finish().output.splitlines()
             yield Claim("each job prints what an undisturbed one does", lines, self._expected[: len(lines)])
             yield from self._keeps_saved_steps()
+            for _ in range(2):
+                self._strike_a_return()
+                yield from self._keeps_saved_steps()
         self._start(LINES + 1)
         yield from self._ends_right()
 
@@ -57,6 +60,14 @@ class Sweep:
         for box in self._boxes:
             script = f"{SCRIPT} {self._seed} {box.folder} {slow_from}"
             box.start_script(f"{options} --out {box.folder}/kept", script)
+
+    def _strike_a_return(self) -> None:
+        """A further job ends while its program goes back to the script's place."""
+        first = self._boxes[0]
+        self._start(self._printed)
+        wait_until(lambda: self._programs(first) or first.command.has_ended(), "the program", 0.001)
+        time.sleep(self._draws.uniform(0, 0.25 * len(self._boxes)))
+        self._draws.choice([self._kill_the_job, self._lose_power, self._time_limit])()
 
     def _await_calls(self) -> None:
         command = self._boxes[0].command
