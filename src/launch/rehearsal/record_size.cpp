@@ -1,10 +1,9 @@
 #include "launch/rehearsal/record_size.hpp"
 
+#include <algorithm>
 #include <cmath>
 
-#include "simulator/dynamics/learning/weight_events.hpp"
-#include "simulator/model/members.hpp"
-#include "simulator/wiring/wiring.hpp"
+#include "simulator/engine/plan/recorded_synapses.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -22,21 +21,6 @@ double spike_bytes(double chance_to_fire, double neurons) {
   return bytes;
 }
 
-double samples_in_a_step(const sim::Model& model, const sim::Recorder& recorder) {
-  double per_neuron = 0;
-  if (const auto* meter = std::get_if<sim::Multimeter>(&recorder.model)) {
-    per_neuron = static_cast<double>(meter->recordables.size());
-  } else if (const auto* sampler = std::get_if<sim::WeightSampler>(&recorder.model)) {
-    for (const sim::Projection& projection : model.projections) {
-      if (projection.type == sampler->type && sim::learns(model.synapse_types[projection.type]) &&
-          projection.targets.contains(recorder.neurons[0])) {
-        per_neuron += sim::bounds_of(model, projection).expected_connections / sim::target_count(projection);
-      }
-    }
-  }
-  return per_neuron * static_cast<double>(recorder.neurons.size());
-}
-
 }  // namespace
 
 double record_bytes(const sim::Model& model, const Activity& activity) {
@@ -52,11 +36,11 @@ double record_bytes(const sim::Model& model, const Activity& activity) {
   for (const sim::Recorder& recorder : model.recorders) {
     const Step stop = std::min(recorder.stop, model.last_step);
     const Step times = stop / recorder.interval - std::min(recorder.start, stop) / recorder.interval;
-    bytes += times * samples_in_a_step(model, recorder) * sample_bytes;
+    bytes += times * sim::samples_in_a_frame(model, recorder, sim::Effort::thorough) * sample_bytes;
   }
   for (const sim::Projection& each : model.projections) {
     const double rate_hz = activity[sim::find_population(model.populations, each.sources.first)].rate_hz;
-    bytes += sim::predict_event_samples(model, each, rate_hz) * sample_bytes;
+    bytes += sim::predict_event_samples(model, each, rate_hz, sim::Effort::thorough) * sample_bytes;
   }
   return bytes;
 }

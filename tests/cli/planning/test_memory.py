@@ -7,7 +7,6 @@ import struct
 
 import pytest
 from cluster import Cluster
-from known_bugs import demand, open_bug
 from lab import MOCKS, SANITIZED
 from mpi import mpirun, needs_mpi
 
@@ -366,7 +365,6 @@ rule = "all_to_all"
     plan_and_run_within_its_room(lab)
 
 
-@open_bug(2524, "a checkpoint with much pending input is larger than planned")
 def test_the_pending_input_of_fast_firing_and_long_delays_is_planned(lab):
     neuron = """model = "iaf_psc_exp"
 record = 0
@@ -380,4 +378,4 @@ delay = { distribution = "uniform", min = 1, max = 40 }"""
     plan = json.loads(lab.call("plan", "model.toml", "--json", "--rate", 85, *options).stdout)
     lab.call("run", "model.toml", "--out", "run", *options)
     size = max(each.stat().st_size for each in lab.path.glob("run/checkpoints/*/*.state"))
-    demand(size <= 1.1 * plan["checkpoint_bytes"], (size, plan["checkpoint_bytes"]))
+    assert size <= plan["checkpoint_bytes"] < 1.5 * size

@@ -1,8 +1,8 @@
 #include "simulator/dynamics/learning/weight_events.hpp"
 
+#include <algorithm>
 #include <bit>
-
-#include "simulator/wiring/wiring.hpp"
+#include <tuple>
 
 namespace spikemux::sim {
 
@@ -29,22 +29,6 @@ void move_to_samples(std::vector<WeightEvent>& events, std::vector<Sample>& samp
       samples.push_back({each.step, each.recorder, each.target, index++, value});
   }
   events.clear();
-}
-
-double predict_event_samples(const Model& model, const Projection& projection, double rate_hz) {
-  const auto share = [](const NeuronSet& chosen, NeuronRange all) {
-    return static_cast<double>(chosen.position_of(all.first + all.size) - chosen.position_of(all.first)) /
-           std::max(all.size, 1U);
-  };
-  double events = 0;
-  for (const Recorder& recorder : model.recorders) {
-    const auto* own = std::get_if<WeightRecorder>(&recorder.model);
-    if (own == nullptr || own->type != projection.type) continue;
-    const Step last = std::min(recorder.stop, model.last_step), steps = last - std::min(recorder.start, last);
-    events += bounds_of(model, projection).expected_connections * share(own->senders, projection.sources) *
-              share(recorder.neurons, projection.targets) * rate_hz * steps * model.step_ms / 1000;
-  }
-  return 2 * events;
 }
 
 }  // namespace spikemux::sim

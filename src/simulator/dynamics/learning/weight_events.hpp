@@ -29,7 +29,4 @@ inline bool records(const Recorder& recorder, SynapseType type, Spike spike) {
 /// Each synapse's events must be in the order in which they happened.
 void move_to_samples(std::vector<WeightEvent>& events, std::vector<Sample>& samples);
 
-/// The samples that all WeightRecorders take of a projection's run, if its sources fire at that rate.
-double predict_event_samples(const Model& model, const Projection& projection, double rate_hz);
-
 }  // namespace spikemux::sim

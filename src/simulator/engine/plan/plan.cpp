@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "simulator/dynamics/groups/neuron_group.hpp"
+#include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
@@ -43,6 +44,10 @@ constexpr double saved_list_bytes = 3 * sizeof(double);
 constexpr double most_saving_bytes = 5e6;
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
+
+/// A step of a modulator's table in an item, and in a vector that grows by doubling.
+constexpr double saved_point_bytes = 2 * sizeof(double);
+constexpr double held_point_bytes = 2 * sizeof(Modulation::Point);
 
 /// In a BriefInput: a neuron's head, the head and checksum of each port, and a difference with its key.
 constexpr double brief_neuron_bytes = 3;
@@ -201,6 +206,19 @@ double bytes_per_entry(double spikes_per_step, Compression compression) {
   return spikes_per_step > 0 ? (std::max(0.0, -std::log2(spikes_per_step)) + 1.5) / 8 : 0;
 }
 
+/// The steps in the tables of all modulators. Every process holds them, and their transmitters' items too.
+double tabulated_steps(const Model& model) {
+  const auto types = std::ranges::count_if(
+      model.synapse_types, [](const SynapseTypeSpec& type) { return type.transmitter.has_value(); });
+  return static_cast<double>(types) * (std::min(model.last_step, Modulation::period) + 1);
+}
+
+/// Pending input is summed apart for each sign.
+double signs_of_weights(const Model& model) {
+  const auto inhibits = [&](const Projection& each) { return bounds_of(model, each).weights.low < 0; };
+  return std::ranges::any_of(model.projections, inhibits) ? 2 : 1;
+}
+
 }  // namespace
 
 Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz) {
@@ -296,8 +314,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const double while_running =
       result.buffer_bytes + result.neuron_bytes + second_input_bytes + individual.while_saving +
-      SourceTraces::predict_bytes(traces) + sample_bytes(model, parts, rate_hz) +
-      workers * weight_list_bytes(census.learning / workers) +
+      tabulated_steps(model) * held_point_bytes + SourceTraces::predict_bytes(traces) +
+      sample_bytes(model, parts, rate_hz) + workers * weight_list_bytes(census.learning / workers) +
       static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
       (census.learning > 0 ? workers * learner_bytes : 0) +
       largest_learning_indegree(model) * saved_list_bytes +
@@ -311,11 +329,14 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
-  const double cells = 2 * ports.mean * neurons * geometry.max_delay;
+  const double cells = signs_of_weights(model) * ports.mean * neurons * geometry.max_delay;
   const auto cells_hit_by = [&](double deliveries) { return cells * -std::expm1(-deliveries / cells); };
   const double volley_bytes = 2 * spikes_per_step * geometry.max_delay;
-  result.input_bytes = spikes_give_input(model) ? neurons * (1 + ports.mean + volley_bytes)
-                                                : cells_hit_by(pending) * (sizeof(double) + 2);
+  // A whole checkpoint stores a cell's sum on each plane, and a float32 has digits on two of them.
+  const auto planes = static_cast<double>(grid.planes());
+  const double sums = planes * cells_hit_by(std::min(1.0, 2 / planes) * census.item_steps * spikes_per_step);
+  result.input_bytes =
+      spikes_give_input(model) ? neurons * (1 + ports.mean + volley_bytes) : sums * (sizeof(double) + 2);
   // A learning synapse differs from what it has delivered if its source has fired again since.
   const double differing =
       spikes_per_step * (census.fleeting_steps + spikes_per_step * census.learning_squares / 2);
@@ -323,7 +344,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                              cells_hit_by(std::min(differing, pending)) * difference_bytes;
   result.weight_bytes = census.learning * sizeof(double);
   result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes(model) + result.input_bytes +
-                            result.weight_bytes + individual.saved + traces * SourceTraces::saved_bytes +
+                            result.weight_bytes + individual.saved +
+                            tabulated_steps(model) * saved_point_bytes + traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(model, rate_hz * history_s);
 
   result.entries = firing_share * entries;

@@ -4,9 +4,7 @@
 #include <cmath>
 
 #include "simulator/dynamics/groups/sample_store.hpp"
-#include "simulator/dynamics/learning/weight_events.hpp"
-#include "simulator/synapses/list.hpp"
-#include "simulator/wiring/wiring.hpp"
+#include "simulator/engine/plan/recorded_synapses.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -24,54 +22,29 @@ constexpr double sample_round_bytes = 15e6;
 /// The first sample of a frame also states its step, recorder, neuron and index.
 constexpr double frame_key_bytes = 16;
 
-double learning_synapses_onto(const Model& model, SynapseType type, const NeuronSet& neurons) {
-  double synapses = 0;
-  for (const Projection& projection : model.projections) {
-    const NeuronRange targets = projection.targets;
-    if (projection.type != type || !learns(model.synapse_types[type]) || targets.size == 0) continue;
-    const auto reached =
-        neurons.position_of(targets.first + targets.size) - neurons.position_of(targets.first);
-    synapses +=
-        bounds_of(model, projection).expected_connections * static_cast<double>(reached) / targets.size;
-  }
-  return synapses;
-}
-
 double recorded_neurons(const Model& model) {
   double recorded = 0;
   for (const Population& population : model.populations) recorded += population.recorded;
   return recorded;
 }
 
-/// That all processes take at one time.
-double samples_in_a_frame(const Model& model, const Recorder& recorder) {
-  const auto of_meter = [&](const Multimeter& meter) {
-    return static_cast<double>(recorder.neurons.size() * meter.recordables.size());
-  };
-  const auto of_sampler = [&](const WeightSampler& sampler) {
-    return learning_synapses_onto(model, sampler.type, recorder.neurons);
-  };
-  return std::visit(Cases{of_meter, of_sampler, [](const WeightRecorder& /*has_no_frames*/) { return 0.0; }},
-                    recorder.model);
-}
-
 /// Each further neuron is stated by its distance from the one before, in bytes of seven bits.
-double packed_frame_bytes(const Model& model, const Recorder& recorder) {
-  const double samples = samples_in_a_frame(model, recorder);
+double packed_frame_bytes(const Model& model, const Recorder& recorder, Effort effort) {
+  const double samples = samples_in_a_frame(model, recorder, effort);
   if (samples == 0) return 0;
   const auto neurons = static_cast<double>(recorder.neurons.size());
   const double longer_distances = (neurons - 1) * std::log2(model.neurons() / neurons) / 7;
   return frame_key_bytes + samples * packed_sample_bytes + longer_distances;
 }
 
-double packed_bytes_of_all_samples(const Model& model, double rate_hz) {
+double packed_bytes_of_all_samples(const Model& model, double rate_hz, Effort effort) {
   double bytes = 0;
   for (const Projection& each : model.projections)
-    bytes += predict_event_samples(model, each, rate_hz) * packed_sample_bytes;
+    bytes += predict_event_samples(model, each, rate_hz, effort) * packed_sample_bytes;
   for (const Recorder& recorder : model.recorders) {
     const Step last = std::min(recorder.stop, model.last_step);
     const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
-    bytes += packed_frame_bytes(model, recorder) * frames;
+    bytes += packed_frame_bytes(model, recorder, effort) * frames;
   }
   return bytes;
 }
@@ -84,21 +57,21 @@ double record_bytes(const Model& model, double rate_hz) {
 
 double stored_record_bytes(const Model& model, double rate_hz) {
   const double spikes = recorded_neurons(model) * rate_hz * model.last_step * model.step_ms / 1000;
-  return spikes * stored_spike_bytes + packed_bytes_of_all_samples(model, rate_hz);
+  return spikes * stored_spike_bytes + packed_bytes_of_all_samples(model, rate_hz, Effort::thorough);
 }
 
 double sample_bytes(const Model& model, double parts, double rate_hz) {
   double fixed = 0, in_a_batch = 0;
   for (const Recorder& recorder : model.recorders) {
     const auto neurons = static_cast<double>(recorder.neurons.size()) / parts;
-    const double frame = samples_in_a_frame(model, recorder) / parts;
+    const double frame = samples_in_a_frame(model, recorder, Effort::quick) / parts;
     if (std::holds_alternative<WeightSampler>(recorder.model)) fixed += frame * sizeof(double*);
     fixed += frame * SampleFrames::depth(recorder, model.interval_steps) * sizeof(double) +
              neurons * 2 * sizeof(SampleFrames::Place);
     in_a_batch +=
         frame * SampleFrames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
   }
-  const double all_packed = packed_bytes_of_all_samples(model, rate_hz) / parts;
+  const double all_packed = packed_bytes_of_all_samples(model, rate_hz, Effort::quick) / parts;
   return fixed + std::min(all_packed, sample_backlog_bytes + 2 * in_a_batch * packed_sample_bytes) +
          (parts > 1 ? std::min(all_packed * parts, sample_round_bytes) : 0);
 }
