@@ -31,8 +31,25 @@ Many processes write into one folder, and measuring it takes a request for each 
 Each process asks for its checkpoint, its link, its tail of the record, and for its copies at the sizes that their owners state ([1445](bugs/1445-no-room-for-a-small-process-copies.md)). The leader also gets half of what nobody has asked for, and all of it between saves, when only the record grows.
 Spare room is divided in proportion to what was asked, so a process that asks for far too little stops the run although the folder has room.
 
-A recovery cannot tell what each process will write, and its leader frees room that the others need. There each process measures when it has used half of an even share. Several that share a folder may then pass a budget
-that is too small, by what they write at once, before they stop. We did not see that happen.
+A recovery cannot tell what each process will write, and its leader frees room that the others need. Until the record is restored only the leader writes much, and measures as it goes.
+Then each of n processes gets a *lease* of the free room divided by 16 n. It measures again when that is spent, and leaves room for the leases of all others. So no race can pass the budget.
+That may leave a sixteenth of the free room unused, and takes up to 16 measurements a process where the recovery fills the folder. Larger allowances that nobody left room for took about a quarter of that number, by calculation, but [passed the budget](bugs/2631-a-recovery-writes-beyond-the-budget.md).
+
+## Uneven shares
+
+`--shares auto` makes some disks hold more. A run knows its room, but not the rate for which that was planned, so it cannot tell how much of it the record will take.
+
+| Way | Outcome |
+| --- | --- |
+| Shares may take all that equal states and a record of 5 Hz leave | Not built. A run that was planned for 20 Hz would spend its record's room. |
+| `plan` adds the room of the largest possible share | Not built. It is true, but asks up to 1.9 times the states' room of everyone. |
+| No uneven shares under a budget | Not built. It would end balancing on shared file systems, where shares cost no room. |
+| Shares get half of what equal states leave, and 3% in any case. `plan` calls the same `ShareLimit`, and prints the least room that holds what it allows. | Chosen. The number grows by 3% of the states, or by about the record's size if that is more, but never by more than 90% of the states. |
+
+So a run in just the planned room with a small record balances little: among 64 machines it can still relieve two, but among three it cannot. Give more room for more.
+The smallest disk limits all machines, since it may get the copies of any. With two disks, each holds everything, and shares cost no room.
+
+The saver still has its own count, in `FormChoice::find_room`. It chooses forms by the room that is left at each save, and the drawn runs of `tests/cli/disks/test_planned_room.py` assert that the plan suffices for it.
 
 ## The number
 

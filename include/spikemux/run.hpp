@@ -79,6 +79,10 @@ class Simulation {
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().
   virtual Totals totals() const { return {}; }
+  /// In place of totals() if a run finishes without a checkpoint. A call that finds the run finished gets
+  /// their sum without the state, so they may go on with what only that state tells. No later step builds on
+  /// them.
+  virtual Totals final_totals() { return totals(); }
   /// For an application that is changed from outside while it runs: a digest of the changes that the state
   /// after `step` includes. Rank 0 is asked after save(), and for a saved step before load().
   virtual Digest history(Step /*step*/) const { return 0; }

@@ -359,7 +359,7 @@ Counts IntervalLoop::end() {
   if (advanced && (options_.checkpoints.when != When::never || !so_far_.result.finished)) {
     add_state(job);
   } else if (advanced) {
-    job.totals = simulation_.totals();
+    job.totals = simulation_.final_totals();
   }
   return save_end(std::move(job), closed);
 }
@@ -477,7 +477,7 @@ void IntervalLoop::ask_for_room(const Chain& chain, std::uint64_t part_bytes, Sl
   if (is_alone && follows_whole_ && form_ != Form::whole) bytes += simulation_.state_bytes();
   if (is_alone && part_bytes > 0 && keeps(step_)) bytes += part_bytes + tail;
   follows_whole_ = form_ == Form::whole && part_bytes > 0;
-  budget_.grant(context_, bytes);
+  budget_.grant(context_, bytes, start_.record->is_being_refilled());
 }
 
 std::span<std::byte> IntervalLoop::add_link(SaveJob& job, const Chain& chain) {

@@ -56,7 +56,7 @@ class Runner {
         witness_(witness),
         called_(communicator.scheduler().now()),
         call_(communicator, disk, options),
-        recovery_{disk_} {
+        recovery_{disk_, budget_} {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
     recovery_.accepts_lost_steps = options.accepts_lost_steps;
@@ -128,7 +128,7 @@ class Runner {
 
   StartingPoint recover_or_refuse(Context& context) try {
     find_sites(context, options_.left_out, options_.racks);
-    budget_.share_out(context);
+    budget_.leave_to_leader(context);
     find_broken_folders(context, recovery_.distrusted);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_other_runs(context, model_);

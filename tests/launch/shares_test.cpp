@@ -1,12 +1,14 @@
 #include "launch/rank/shares.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <functional>
 #include <memory>
 #include <numeric>
 
-#include "launch/start/session/fit.hpp"
+#include "launch/rehearsal/disk_need.hpp"
+#include "simulator/model/document/model_file.hpp"
 #include "spikemux/digest.hpp"
 #include "support/known_bugs.hpp"
 
@@ -316,22 +318,44 @@ TEST(Shares, AnIdleHubGetsNoReturn) {
   EXPECT_EQ(run.go_on(1000, always(100)), 0);
 }
 
-TEST(LargestShare, FitsTheDiskWhetherOrNotOtherMembersOfTheMachineUseIt) {
-  EXPECT_EQ(most_percent_in(400, 100, 100), 153);
-  EXPECT_EQ(most_percent_in(300, 100, 800), 100);
-  EXPECT_EQ(most_percent_in(3200, 100, 800), 153);
+/// A static model or one that learns, with 9 GB of weights for each of 64 machines.
+ShareLimit limit_on(Machine machines, std::string_view synapse, const Options& options = {}) {
+  const sim::Model model = sim::parse_model(fmt::format(R"(
+    simulation = {{ duration_ms = 1000 }}
+    synapse_type = [{{ name = "it", model = "{}" }}]
+    population = [{{ name = "E", size = 8000000, model = "iaf_psc_exp" }}]
+    [[projection]]
+    source = "E"
+    target = "E"
+    rule = "fixed_indegree"
+    indegree = 9000
+    synapse_type = "it"
+  )",
+                                                        synapse),
+                                            "m.toml");
+  Settings settings = settings_from(options);
+  settings.processes = 64;
+  return {model, settings, machines, false};
+}
+
+TEST(LargestShare, GrowsWithTheRoomAndLessWithWholeCheckpoints) {
+  const ShareLimit sliced = limit_on(64, "stdp_synapse");
+  EXPECT_THAT(sliced.percent_in(40e9), testing::AllOf(testing::Gt(110), testing::Lt(130)));
+  EXPECT_EQ(sliced.percent_in(90e9), 190);
+  EXPECT_EQ(limit_on(64, "stdp_synapse", {{"weights-every", "checkpoint"}}).percent_in(90e9), 103);
 }
 
 TEST(LargestShare, UsesTheLittleRoomThatManyMachinesNeedForASlowOnesNeurons) {
-  const double largest = most_percent_in(24e9, 9e9, 9e9) / 100.0;
+  const double largest = limit_on(64, "stdp_synapse").percent_in(24e9) / 100.0;
+  EXPECT_LT(largest, 1.05);
   std::vector<Capacity> ranks(64, {1, largest});
   ranks[27].cost = ranks[32].cost = 3.4;
   EXPECT_LT(balance(machines_of(64, 64), ranks)[27], 0.4);
 }
 
-TEST(LargestShare, IsNotLimitedByADiskThatStoresNoWeights) {
-  EXPECT_EQ(most_percent_in(190, 100, 100), 190);
-  EXPECT_EQ(most_percent_in(0, 0, 0), 190);
+TEST(LargestShare, IsLimitedWithoutLearningButNotWhereEachDiskHoldsAll) {
+  EXPECT_EQ(limit_on(64, "static_synapse").percent_in(1e6), 103);
+  EXPECT_EQ(limit_on(2, "stdp_synapse").percent_in(1e6), 190);
 }
 
 }  // namespace

@@ -16,10 +16,14 @@ class BudgetedDisk final : public Disk {
  public:
   BudgetedDisk(Disk& disk, Path folder, std::optional<std::uint64_t> budget);
 
-  /// Collective, before a recovery, which cannot tell what each process will write or remove.
+  /// Before a recovery, in whose first part only leaders write much.
+  void leave_to_leader(const Context& context);
+  /// Collective, before a part of a recovery in which all write, and none can tell how much. Each then writes
+  /// no more than a *lease* between two measurements, and leaves room for the others' leases.
   void share_out(const Context& context);
   /// Collective, before a save in which this process writes about so many bytes. It then keeps to its grant.
-  void grant(const Context& context, std::uint64_t bytes);
+  /// `is_refilled` says that the site is still getting its record back.
+  void grant(const Context& context, std::uint64_t bytes, bool is_refilled);
   /// Once all processes have written that save.
   void end_grant();
 
@@ -49,6 +53,7 @@ class BudgetedDisk final : public Disk {
   /// Collective.
   Survey survey(const Context& context, std::uint64_t wanted);
   std::uint64_t measure_left();
+  std::uint64_t largest_write();
   /// Calls `write` if the folder may grow by so many bytes.
   void spend(std::uint64_t bytes, const Path& file, const std::function<void()>& write);
 
@@ -62,6 +67,7 @@ class BudgetedDisk final : public Disk {
   std::uint64_t allowance_ = 0;  // what this process may write without measuring
   std::uint64_t spent_ = 0;
   bool keeps_to_grant_ = false;
+  std::optional<std::uint64_t> lease_;  // equal for all processes of the folder
 };
 
 }  // namespace spikemux::checkpoint

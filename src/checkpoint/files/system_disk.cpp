@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <map>
 #include <mutex>
+#include <set>
 #include <system_error>
 #include <utility>
 
@@ -85,6 +86,23 @@ std::vector<std::string> list_unless_unread(const Path& folder) try {
   return all_names_in(folder);
 } catch (const DiskError&) {
   return {};
+}
+
+using FileIdentity = std::pair<dev_t, ino_t>;
+
+/// A file with several names takes its room once. Those that are `counted` take none.
+std::uint64_t bytes_below(const Path& folder, std::set<FileIdentity>& counted) {
+  constexpr std::uint64_t block = 4096;
+  std::uint64_t sum = 0;
+  for (const std::string& name : list_unless_unread(folder)) {
+    struct stat status {};
+    if (::lstat((folder / name).c_str(), &status) != 0) continue;
+    const bool has_other_names = S_ISREG(status.st_mode) && status.st_nlink > 1;
+    if (has_other_names && !counted.emplace(status.st_dev, status.st_ino).second) continue;
+    sum += (status.st_size + block - 1) / block * block;
+    if (S_ISDIR(status.st_mode)) sum += bytes_below(folder / name, counted);
+  }
+  return sum;
 }
 
 /// NFS remembers for a while that a name was missing, though another machine has made it. It asks the server
@@ -263,15 +281,8 @@ class SystemDisk final : public Disk {
 
   // By the sizes, since a file's blocks may show only once it is synced.
   std::uint64_t used_bytes(const Path& folder) override {
-    constexpr std::uint64_t block = 4096;
-    std::uint64_t sum = 0;
-    for (const std::string& name : list_unless_unread(folder)) {
-      struct stat status {};
-      if (::lstat((folder / name).c_str(), &status) != 0) continue;
-      sum += (status.st_size + block - 1) / block * block;
-      if (S_ISDIR(status.st_mode)) sum += used_bytes(folder / name);
-    }
-    return sum;
+    std::set<FileIdentity> counted;
+    return bytes_below(folder, counted);
   }
 
   bool link(const Path& file, const Path& name) override {

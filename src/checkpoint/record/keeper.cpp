@@ -74,6 +74,11 @@ void Keeper::remove_needless(Step through) {
 
 void Keeper::complete() { refill(~std::uint64_t{0}); }
 
+bool Keeper::is_being_refilled() const {
+  const std::lock_guard lock(mutex_);
+  return context_.site() == 0 && !refills_.empty();
+}
+
 void Keeper::refill(std::uint64_t enough_bytes) {
   for (std::uint64_t bytes = 0; !refills_.empty() && bytes <= enough_bytes;) {
     const auto [range, supplier] = refills_.front();

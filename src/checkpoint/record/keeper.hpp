@@ -42,6 +42,8 @@ class Keeper {
   void compact(Step through);
   /// Collective, on record_channel, and also beside compact(). Afterwards the first site holds all steps.
   void complete();
+  /// Beside all other calls: whether this site has yet to get some of them back.
+  bool is_being_refilled() const;
 
   /// For a recovery, before its mark: merges small segments of any epochs, and leaves those to the mark that
   /// lists them.

@@ -54,6 +54,22 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor, .chain = choice.parts.chain};
   if (choice.replay.kind == StateKind::base) chosen.base = choice.replay.id;
   remove_before(context_, chosen, older, reserve);
+  remove_unused_links(older ? older->id.step : choice.step());
+}
+
+/// An old disk has a whole chain of them, and is about to get the present one.
+void CleanUp::remove_unused_links(Step before) const {
+  if (!may_be_brief_) return;
+  const std::vector<OtherCheckpoint> all = later_than(0);
+  Removal removal(context_);
+  removal.add_earlier(
+      [&](const CheckpointId& link) {
+        return link.step < before && std::ranges::none_of(all, [&](const OtherCheckpoint& each) {
+                 return link.step >= each.anchor_steps.first && link.step <= each.anchor_steps.last;
+               });
+      },
+      StateKind::slices);
+  removal.carry_out(Channel::main);
 }
 
 void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {

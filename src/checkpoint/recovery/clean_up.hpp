@@ -32,6 +32,8 @@ class CleanUp {
   };
 
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  /// Those of earlier steps on which no checkpoint may build.
+  void remove_unused_links(Step before) const;
   void remove_for_good(const std::vector<CheckpointId>& ids, StateKind kind) const;
   std::vector<OtherCheckpoint> later_than(Step step) const;
   Fallback best_before(Step step) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/earlier_formats.hpp"
+#include "checkpoint/epoch/budgeted_disk.hpp"
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
@@ -300,6 +301,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
   clean_up.make_room(choice, first.id, mark);
   start.record = restore_record(context, record, start.held, choice);
   clean_up.note_loss(choice, mark);
+  options.budget.share_out(context);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
       choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
@@ -379,6 +381,7 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   }
   const CleanUp clean_up(context, simulation, options, observer);
   const std::optional<SavedCheckpoint> older = clean_up.remove_outdated(start);
+  options.budget.share_out(context);
   if (start.reserve.first && !first.parts.has_all_copies) restore_first(context, clean_up, first, start);
   for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve))
     move_copies_apart(context, state.id, state.kind);

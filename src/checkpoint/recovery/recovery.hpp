@@ -8,8 +8,11 @@
 
 namespace spikemux::checkpoint {
 
+class BudgetedDisk;
+
 struct RecoveryOptions {
-  const NotingDisk& disk;  ///< The context's.
+  const NotingDisk& disk;  ///< The context's ...
+  BudgetedDisk& budget;    ///< ... and the one behind it.
   Step last_step = 0;
   CheckpointPolicy checkpoints = {};
   bool may_recompute = true;

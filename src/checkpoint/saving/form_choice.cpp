@@ -361,7 +361,7 @@ FormChoice::Room FormChoice::find_room(std::uint64_t brief_bytes, std::uint64_t 
   const double kept_fresh = room_of_fresh(width_of_fresh(stored_, sizes_));
   // What a disk holds after one is evicted. Of an even number, the opposite one can then take no copies.
   const double growth = sites > 2 ? 1 + 2.0 / (sites % 2 == 0 ? sites - 2 : sites) : 1;
-  // A budget counts all links a second time as soon as a checkpoint is kept.
+  // Once a checkpoint is kept, its links stay beside the next cycle's.
   const double for_keeping = policy_.keep_period > 0 ? slice_count + 2 * least_width_ : 0;
   const FreshRoom for_fresh = room_for_fresh(spare - for_keeping, growth);
   // Beside its slices, each of the two links holds a brief checkpoint's items. All three may hold the log.

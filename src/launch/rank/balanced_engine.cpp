@@ -69,6 +69,7 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, RankW
 
 Digest BalancedEngine::connect() {
   monitor_.on_join();
+  final_digest_.reset();
   // Only now, when all ranks are there to hear of it.
   if (!job_.misfit.empty()) throw Fault("without the evicted machines, " + job_.misfit);
   const TimePoint began = Clock::now();
@@ -77,7 +78,11 @@ Digest BalancedEngine::connect() {
     widened_ = sim::with_widest_sums(job_.model);
   }
   shards_.recall();
-  if (balances_) agree_on_shares();
+  if (balances_) {
+    const std::vector<double> by_disks = gather(communicator_, job_.largest_share.of_any);
+    largest_share_ = std::min(job_.largest_share.own, std::ranges::min(by_disks));
+    agree_on_shares();
+  }
   sim::EngineOptions wanted = options_for(agreed_);
   wanted.moved = shards_.deal(model(), wanted);
   const Placement dealt = wanted.placement(model(), communicator_.size());
@@ -157,14 +162,14 @@ void BalancedEngine::agree_on_shares() {
 
 // A machine that took another's place may have less memory.
 bool BalancedEngine::all_fit(const Shares& shares) {
-  const bool fits = !shares.empty() && shares.at(communicator_.rank()) <= job_.largest_share;
+  const bool fits = !shares.empty() && shares.at(communicator_.rank()) <= largest_share_;
   return all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] != 0;
 }
 
 // Nothing is timed here: a second does not tell a slow machine from a disturbed one. See
 // journal/balancing.md.
 BalancedEngine::NumberedShares BalancedEngine::first_shares() {
-  const std::vector<Capacity> ranks = gather(communicator_, capacity_of(workers_.most(), job_.largest_share));
+  const std::vector<Capacity> ranks = gather(communicator_, capacity_of(workers_.most(), largest_share_));
   std::vector<Machine> hubs = pick_hubs(ranks);
   Shares shares = balance(communicator_.machines(), ranks, hubs);
   return {agreed_.number + 1, std::move(shares), std::move(hubs)};
@@ -252,9 +257,8 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
 
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
-  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
-                              job_.largest_share, to_seconds(Clock::now() - start.time),
-                              to_seconds(sending_time_)};
+  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_), largest_share_,
+                              to_seconds(Clock::now() - start.time), to_seconds(sending_time_)};
   const double periods_left = static_cast<double>(model().last_step - step) / (step - start.step);
   if (auto move = judge_->note(gather(communicator_, own), periods_left))
     begin_move({agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience}, step);
@@ -317,6 +321,14 @@ void BalancedEngine::close() {
 void BalancedEngine::set_weights_aside(bool rebuilds) {
   if (leaving_ && engine_ && (!rebuilds || can_move_alive(own_share_in(engine_->own_placement()))))
     leaving_->set_aside(*engine_, step_, rebuilds);
+}
+
+Totals BalancedEngine::with_final_weights(Totals totals, Step step) {
+  final_digest_ = engine_->weights_digest(step);
+  if (!final_digest_) return totals;
+  totals.resize(total_weights_digest + 1);
+  totals[total_weights_digest] = *final_digest_;
+  return totals;
 }
 
 Duration BalancedEngine::computed() const {

@@ -31,10 +31,16 @@ class BalancedEngine final : public PortionedSimulation {
   bool take_portion(std::vector<Sample>& into) override { return engine_->take_portion(into); }
   void close() override;
   Totals totals() const override { return engine_->totals(); }
+  Totals final_totals() override { return with_final_weights(totals(), step_); }
   std::uint64_t state_bytes() const override { return engine_->state_bytes(); }
   Replayer* replayer() override { return engine_->replayer(); }
   LiveMove* live_move() override { return leaving_ ? leaving_.get() : arriving_.get(); }
-  std::optional<Digest> weights_digest(Step step) const { return engine_->weights_digest(step); }
+  /// Once the run has ended. Empty if this rank lacks the weights of that step.
+  std::optional<Digest> weights_digest(Step step) const {
+    return final_digest_ ? final_digest_ : engine_->weights_digest(step);
+  }
+  /// Adds that digest as total_weights_digest, if anything learns.
+  Totals with_final_weights(Totals totals, Step step);
 
   const VitalsWatch& vitals_watch() const { return monitor_.vitals_watch(); }
   sim::Engine& engine() { return *engine_; }
@@ -109,7 +115,10 @@ class BalancedEngine final : public PortionedSimulation {
   Duration move_time_{};
   Duration sending_time_{};  // for all of this rank's weights, before a live move's stop
 
+  std::optional<Digest> final_digest_;  // of the weights, once this epoch has needed it
+
   KeptShards shards_;
+  double largest_share_ = 1;  // of this rank
   NumberedShares agreed_;
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;

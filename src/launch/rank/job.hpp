@@ -7,6 +7,7 @@
 #include "launch/folder/files/consent.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/script_place.hpp"
+#include "launch/rank/shares.hpp"
 #include "launch/system/shared_array.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/run.hpp"
@@ -28,10 +29,11 @@ struct Job {
   Manifest manifest;
   Settings settings;
   sim::Model model;
-  bool is_served = false;         ///< A script drives the run, and says where it ends.
-  double largest_share = 1;       ///< That --shares auto may give a rank here, as a multiple of an equal one.
-  double largest_live_share = 0;  ///< Likewise, whose learned weights the memory holds twice, for a LiveMove.
-  bool is_temporary = false;      ///< Its script does not keep it.
+  bool is_served = false;  ///< A script drives the run, and says where it ends.
+  LargestShare largest_share = {};
+  double largest_live_share =
+      0;                      ///< Of a rank, whose learned weights the memory holds twice, for a LiveMove.
+  bool is_temporary = false;  ///< Its script does not keep it.
   std::shared_ptr<ScriptsReturn> scripts_return = {};
   Launchers launchers = {};
   bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.

@@ -1,6 +1,7 @@
 #include "launch/rank/learning_report.hpp"
 
 #include "launch/folder/files/manifest.hpp"
+#include "launch/rank/saved_changes.hpp"
 
 namespace spikemux::launch {
 
@@ -18,8 +19,11 @@ void add_learning(Report& report, Communicator& communicator, BalancedEngine& en
                   static_cast<std::uint64_t>(result.replay.count()),
                   static_cast<std::uint64_t>(result.saving_cost.count())},
                  Reduction::max);
-  // A rank that was restarted after the end of a run without checkpoints has no weights.
-  if (sums[3] == 0) report["weights_digest"] = hex(sums[0]);
+  if (sums[3] == 0) {
+    report["weights_digest"] = hex(sums[0]);
+  } else if (result.totals.size() > total_weights_digest) {  // The run had finished without a checkpoint.
+    report["weights_digest"] = hex(result.totals[total_weights_digest]);
+  }
   report["saving"] = {{"weight_bytes", sums[2]},
                       {"final_checkpoint_bytes", sums[1]},
                       {"whole_checkpoints", most[0]},

@@ -14,7 +14,10 @@ enum SteeredTotal : std::size_t {
   total_released,
   steered_total_count
 };
-static_assert(total_step == 3, "checkpoints store these positions");
+/// After those, in a run that finished without a checkpoint: the digest of its weights.
+inline constexpr std::size_t total_weights_digest = steered_total_count;
+static_assert(total_step == 3 && total_weights_digest == 6,
+              "checkpoints and summaries store these positions");
 
 /// Throws InputError if the checkpoint with the `stored` totals was saved with other `changes` than the log
 /// in `folder` has, as far as those are known.

@@ -15,6 +15,12 @@ using Shares = std::vector<double>;
 
 Shares equal_shares(Rank processes);
 
+/// What a machine's memory and disk allow --shares auto, as multiples of an equal share.
+struct LargestShare {
+  double own = 1;     ///< For each of its ranks.
+  double of_any = 1;  ///< For all ranks of the run, since its disk may get their copies.
+};
+
 /// What one rank can do.
 struct Capacity {
   double cost = 1;           ///< Its computing time with a share of 1, in a unit that all ranks use.

@@ -39,6 +39,7 @@ class SteeredEngine final : public Simulation, private Replayer {
   void take_samples(std::vector<Sample>& samples) override;
   void close() override;
   Totals totals() const override;
+  Totals final_totals() override { return balanced_.with_final_weights(totals(), step_); }
   Digest history(Step step) const override;
   std::uint64_t state_bytes() const override { return balanced_.state_bytes(); }
   std::optional<Interval> taken_back() const override { return taken_back_; }

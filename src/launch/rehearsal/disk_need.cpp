@@ -40,6 +40,11 @@ constexpr double most_cheap_bytes = 135e6;
 constexpr double least_link = 4.0 / slice_count;
 constexpr double usual_link = 12.0 / slice_count;
 
+/// Shares in percent of an equal one. Any disk allows the first: among many machines, that much more on each
+/// takes all of a slow one's neurons.
+constexpr int least_percent = 103;
+constexpr int most_percent = 190;
+
 /// The largest part of the learned weights that lies in one slice.
 double widest_slice(const sim::Model& model) {
   std::array<double, slice_count> synapses{};
@@ -123,6 +128,45 @@ double text_bytes(const sim::Model& model, bool is_branch) {
   return std::max(model.parsed_bytes / 4, (is_branch ? 4 : 2) * size);
 }
 
+/// Between two saves.
+double gap_ms_of(const sim::Model& model, const Settings& settings) {
+  const bool is_periodic = settings.checkpoint_when == CheckpointPolicy::When::periodic;
+  return std::min(model.last_step * model.step_ms,
+                  is_periodic ? settings.checkpoint_every_ms : automatic_gap_ms);
+}
+
+/// All states on the fullest disk, while the shares are those of the `settings`. The checkpoints of all
+/// processes also hold so many bytes of the record's `tail`.
+double room_of_states(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
+                      const DiskUse& use, double tail) {
+  const double processes = std::ceil(1.0 * settings.processes / use.disks);
+  const double neurons = settings.engine.placement(model, settings.processes).largest_count();
+  const double gap_ms = gap_ms_of(model, settings);
+  const double logged = plan.weight_bytes > 0
+                            ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes + factor_bytes(model, gap_ms)
+                            : 0;
+  const bool may_evict = settings.evict_after && use.disks > 2;
+
+  const double rest = plan.link_bytes() + neurons * (index_bytes + logged);
+  const State state{
+      .weights = processes * plan.weight_bytes,
+      .rest = processes * (rest + file_bytes),
+      .input = processes * std::max(plan.input_bytes, plan.weight_bytes > 0 ? plan.brief_input_bytes : 0),
+      .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
+  const double kept =
+      settings.keep_every_ms > 0 ? std::floor(model.last_step * model.step_ms / settings.keep_every_ms) : 0;
+  const double states = state_bytes(model, settings, plan, state, use, kept, gap_ms) +
+                        (use.is_branch ? state.anchor() : 0) +
+                        (3 * state.whole_files + kept * std::max(state.whole_files, 2.0)) * tail / use.disks;
+  return margin * states * (may_evict ? growth_by_eviction(use.disks) : 1);
+}
+
+/// Of a disk's states, if machines have such shares. Each state is on two disks at least, so with few of
+/// them, the copies of the small shares make up for the large ones.
+double growth_by_share(int percent, Machine disks) {
+  return std::clamp(percent / 100.0, 1.0, std::max(1.0, disks / 2.0));
+}
+
 double rounded_up(double bytes) {
   const double unit = std::pow(10, std::floor(std::log10(bytes)) - 2);
   return std::ceil(bytes / unit) * unit;
@@ -136,36 +180,45 @@ double stored_edge_bytes(const sim::Model& model) {
   return rows * edge_row_bytes;
 }
 
+ShareLimit::ShareLimit(const sim::Model& model, const Settings& settings, Machine machines, bool is_branch)
+    : machines_(machines),
+      // What is saved does not depend on the workers.
+      equal_bytes_(room_of_states(model, settings,
+                                  sim::plan(model, settings.processes, 1, settings.engine, typical_rate_hz),
+                                  {machines, machines, is_branch, typical_rate_hz}, 0)) {}
+
+int ShareLimit::percent_in(double room) const {
+  const double for_states = (room + equal_bytes_) / 2;
+  const int percent =
+      static_cast<int>(std::clamp<double>(100 * for_states / equal_bytes_, least_percent, most_percent));
+  return growth_by_share(percent, machines_) < growth_by_share(most_percent, machines_) ? percent
+                                                                                        : most_percent;
+}
+
 double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
                  const DiskUse& use) {
   const double processes = std::ceil(1.0 * settings.processes / use.disks);
-  const double neurons = settings.engine.placement(model, settings.processes).largest_count();
   const double duration_ms = model.last_step * model.step_ms;
-  const bool is_periodic = settings.checkpoint_when == CheckpointPolicy::When::periodic;
-  const double gap_ms = std::min(duration_ms, is_periodic ? settings.checkpoint_every_ms : automatic_gap_ms);
   const double record = sim::stored_record_bytes(model, use.rate_hz);
   // On one machine, each save waits for the record.
-  const double uncollected = use.machines > 1 || duration_ms == 0 ? record : record * gap_ms / duration_ms;
-  const double tail = std::min(settings.processes * most_tail_bytes, uncollected);
-  const double logged = plan.weight_bytes > 0
-                            ? use.rate_hz * gap_ms / 1000 * logged_spike_bytes + factor_bytes(model, gap_ms)
-                            : 0;
-  const bool may_evict = settings.evict_after && use.disks > 2;
-
-  const double rest = plan.link_bytes() + neurons * (index_bytes + logged);
-  const State state{
-      .weights = processes * plan.weight_bytes,
-      .rest = processes * (rest + file_bytes),
-      .input = processes * std::max(plan.input_bytes, plan.weight_bytes > 0 ? plan.brief_input_bytes : 0),
-      .whole_files = use.disks > 3 || may_evict ? 3.0 : std::min<double>(use.disks, 2)};
-  const double kept = settings.keep_every_ms > 0 ? std::floor(duration_ms / settings.keep_every_ms) : 0;
-  const double states = state_bytes(model, settings, plan, state, use, kept, gap_ms) +
-                        (use.is_branch ? state.anchor() : 0) +
-                        (3 * state.whole_files + kept * std::max(state.whole_files, 2.0)) * tail / use.disks;
+  const double uncollected =
+      use.machines > 1 || duration_ms == 0 ? record : record * gap_ms_of(model, settings) / duration_ms;
+  const double states =
+      room_of_states(model, settings, plan, use, std::min(settings.processes * most_tail_bytes, uncollected));
   const double records = (use.disks == 1 ? 2 : 1) * (record + std::min(record, most_merged_bytes));
   const double model_copy = 2 * (text_bytes(model, use.is_branch) + stored_edge_bytes(model));  // and a spare
-  return rounded_up(margin * (states * (may_evict ? growth_by_eviction(use.disks) : 1) + records) +
-                    model_copy + vitals_bytes(model) + small_files_bytes + processes * process_bytes);
+  const double others =
+      margin * records + model_copy + vitals_bytes(model) + small_files_bytes + processes * process_bytes;
+  const auto need_with = [&](int percent) {
+    return rounded_up(states * growth_by_share(percent, use.disks) + others);
+  };
+  if (!settings.balances || use.disks == 1) return need_with(100);
+
+  // More room allows larger shares, which need more room. This is the least that holds what it allows.
+  const ShareLimit limit(model, settings, use.machines, use.is_branch);
+  int percent = least_percent;
+  while (limit.percent_in(need_with(percent)) > percent) ++percent;
+  return need_with(percent);
 }
 
 }  // namespace spikemux::launch

@@ -15,6 +15,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <set>
 
 #include "interpose.hpp"
 
@@ -39,10 +40,12 @@ Quota quota_of(int descriptor) {
   std::error_code error;
   do {  // A folder may be removed meanwhile.
     quota.used = 0;
+    std::set<ino_t> seen;  // A file with several names takes its room once.
     for (std::filesystem::recursive_directory_iterator each(folder, error), end; !error && each != end;
          each.increment(error)) {
-      std::error_code no_file;
-      if (const std::uintmax_t bytes = each->file_size(no_file); !no_file) quota.used += bytes;
+      struct stat file {};
+      if (stat(each->path().c_str(), &file) != 0 || !S_ISREG(file.st_mode)) continue;
+      if (seen.insert(file.st_ino).second) quota.used += file.st_size;
     }
   } while (error == std::errc::no_such_file_or_directory && access(folder.c_str(), F_OK) == 0);
   return quota;

@@ -205,6 +205,5 @@ class Lab(contextlib.ExitStack):
             assert report[key] == expected[key], key
         if report["options"]["audit"] == "on" or (self.audit and self._has_audited):  # It must not get lost.
             assert report["delivery_digest"] == expected["delivery_digest"]
-        if report["options"]["checkpoint-every"] != "never":  # which may end without the weights
-            assert report.get("weights_digest") == expected.get("weights_digest")
+        assert report.get("weights_digest") == expected.get("weights_digest")
         assert f" {expected['spikes']} spikes" in self.call("compare", reference, folder).stdout

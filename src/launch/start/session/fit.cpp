@@ -22,15 +22,12 @@ namespace {
 constexpr double least_neurons_per_thread = 1000;
 /// At a usual rate, so many synapses take as long as one neuron.
 constexpr double synapses_per_neuron = 500;
-constexpr double typical_rate_hz = 5;
 /// Limits on a rank's memory with --shares auto: against an equal share's, and against its part of the
 /// machine's.
 constexpr double most_growth = 1.5;
 constexpr double most_of_memory = 0.85;
 /// A live move takes more, but only for some seconds.
 constexpr double most_of_memory_in_a_move = 0.9;
-/// Two copies of a chain, and some checkpoints beside them.
-constexpr double room_per_weight_byte = 2.6;
 
 /// A launcher's ranks share its cores. A rank without one may be bound to cores of its own.
 unsigned cores_per_rank(Rank processes, const Group& group) {
@@ -72,14 +69,20 @@ double memory_here(const sim::Model& model, const Settings& settings, const Grou
 
 int most_percent_by_room(const sim::Model& model, const Settings& settings, const Group& group,
                          const Path& folder) {
-  const double of_rank = largest_plan(model, settings, group).weight_bytes;
   const Rank here = group.ranks_here(settings.processes);
-  const auto own = group.role == Role::launcher ? static_cast<Rank>(ranks_of(group, settings).size()) : here;
-  auto room = static_cast<double>(free_bytes(folder));
-  if (room < 2 * room_per_weight_byte * here * of_rank)
-    room += static_cast<double>(bytes_in(folder / "checkpoints"));
-  if (settings.disk_budget) room = std::min(room, static_cast<double>(*settings.disk_budget));
-  return most_percent_in(room, own * of_rank, here * of_rank);
+  const bool is_launcher = group.role == Role::launcher;
+  const Machine machines = is_launcher ? group.members : (settings.processes + here - 1) / here;
+  // Other launchers on this machine may use the same disk.
+  const double own_part = is_launcher ? static_cast<double>(ranks_of(group, settings).size()) / here : 1;
+  const ShareLimit limit(model, settings, machines, model.is_branch);
+  const auto percent_in = [&](double room) {
+    return limit.percent_in(settings.disk_budget ? std::min(room, static_cast<double>(*settings.disk_budget))
+                                                 : room);
+  };
+  const double free = own_part * static_cast<double>(free_bytes(folder));
+  // Measuring a folder takes a request for each file.
+  if (percent_in(free) == percent_in(sim::infinity)) return percent_in(free);
+  return percent_in(free + static_cast<double>(make_system_disk()->used_bytes(folder / "checkpoints")));
 }
 
 /// Empty unless the model would fit if its synapses were drawn at each spike.
@@ -138,18 +141,9 @@ void check_budget(const sim::Model& model, const Settings& settings) {
                   size_text(bytes)));
 }
 
-int most_percent_in(double room, double own_weights, double weights_on_machine) {
-  constexpr double unlimited = 190;
-  const bool holds_equal_shares = room >= 2 * own_weights && own_weights > 0;
-  return static_cast<int>(
-      holds_equal_shares
-          ? std::clamp(100 * room / (room_per_weight_byte * weights_on_machine), 100.0, unlimited)
-          : unlimited);
-}
-
-double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
-                     const Path& folder) {
-  if (!settings.balances || group.members == 1) return 1;
+LargestShare largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                           const Path& folder) {
+  if (!settings.balances || group.members == 1) return {};
   const double allowed = std::min(
       most_growth * largest_plan(model, settings, group).peak_rss,
       most_of_memory * static_cast<double>(usable_memory_bytes()) / group.ranks_here(settings.processes));
@@ -164,13 +158,13 @@ double largest_share(const sim::Model& model, const Settings& settings, const Gr
       return false;
     }
   };
-  // Among many machines, one percent more on each takes all of a slow one's neurons.
+  const int by_room = most_percent_by_room(model, settings, group, folder);
   int fitting = 100;
-  for (int too_large = most_percent_by_room(model, settings, group, folder) + 1; too_large > fitting + 1;) {
+  for (int too_large = by_room + 1; too_large > fitting + 1;) {
     const int percent = (fitting + too_large) / 2;
     (fits(percent / 100.0) ? fitting : too_large) = percent;
   }
-  return fitting / 100.0;
+  return {fitting / 100.0, by_room / 100.0};
 }
 
 double largest_live_share(const sim::Model& model, const Settings& settings, const Group& group) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/folder/files/options.hpp"
+#include "launch/rank/shares.hpp"
 #include "launch/start/members/group.hpp"
 
 namespace spikemux::launch {
@@ -18,15 +19,9 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
 /// Throws an InputError if the folder's copy of the edge files alone would break --disk-budget.
 void check_budget(const sim::Model& model, const Settings& settings);
 
-/// The largest share, in percent of an equal one, whose slices and their copies fit into so many bytes of
-/// `room`. Other members on the machine may use the same disk. A disk that is too small even for equal shares
-/// sets no limit.
-int most_percent_in(double room, double own_weights, double weights_on_machine);
-
-/// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
-double largest_share(const sim::Model& model, const Settings& settings, const Group& group,
-                     const Path& folder);
-/// The largest with which each has the memory for a LiveMove. It may be below 1.
+LargestShare largest_share(const sim::Model& model, const Settings& settings, const Group& group,
+                           const Path& folder);
+/// The largest share with which each has the memory for a LiveMove. It may be below 1.
 double largest_live_share(const sim::Model& model, const Settings& settings, const Group& group);
 
 }  // namespace spikemux::launch

@@ -1,0 +1,16 @@
+"""A run that ends without a checkpoint keeps the digest of its learned weights."""
+
+import pytest
+from lab import MODEL
+
+
+@pytest.mark.parametrize("has_earlier_checkpoint", [False, True])
+def test_a_repeated_command_keeps_the_digest_of_weights_that_no_checkpoint_holds(lab, has_earlier_checkpoint):
+    words = ("run", MODEL, "--out", "run", "--resume", "--threads", 1)
+    if has_earlier_checkpoint:
+        lab.call(*words, "--duration", 30)
+    for processes in (2, 2, 3):
+        lab.call(*words, "--duration", 60, "--checkpoint-every", "never", "--processes", processes)
+        assert "weights_digest" in lab.report()
+        lab.check()
+        (lab.path / "run/report.json").unlink()  # as after a kill during the next command
