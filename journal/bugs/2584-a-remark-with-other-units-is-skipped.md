@@ -8,4 +8,6 @@
 
 **Fix.** So is every line that speaks of weights, delays or units. In such a remark only known units count, so `# weights were drawn anew` passes. A run keeps just the rows, so `status` cannot name an affected one.
 
+The first fix knew only the units' symbols, and refused `# Bob's weights` and `# weights after 10 s of learning`. A second tester found both. Units that are spelt out now count, and a time beside weights alone does not.
+
 **Test.** `EdgeGrammar.CountsTheUnitsOfAnyRemarkOnWeightsOrDelays`.

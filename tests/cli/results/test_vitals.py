@@ -5,6 +5,7 @@ import json
 import signal
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ENDLESS, send, until
 
 # Every synapse is in the sample. The pairings drive one projection to Wmax and another to 0.
@@ -102,6 +103,15 @@ def test_a_population_that_runs_away_stops_the_run(lab):
     lab.call("resume", "run", "--duration", 3000, "--stop-above", "never")
     assert "runaway" not in lab.status()
     lab.check(model="model.toml")
+
+
+@open_bug(2695, "a kill in a runaway's stop loses the verdict")
+def test_a_runaway_is_named_after_a_kill_in_its_stop(lab):
+    burst = ("--set=stimulus.1.start=500", "--set=stimulus.1.stop=900", "--stop-above", 100)
+    lab.call("run", "model.toml", "--out", "run", "--duration", 1400, *burst, expect=3)
+    (lab.path / "run/report.json").unlink()  # A kill after the stop's save leaves none.
+    done = lab.call("resume", "run", expect=None)
+    demand("beyond --stop-above" in done.stderr, done.stderr)
 
 
 def test_readings_go_on_after_a_fault(lab):

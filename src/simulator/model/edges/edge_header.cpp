@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <regex>
 #include <utility>
 
 #include "simulator/model/values/names.hpp"
@@ -99,7 +100,7 @@ EdgeHeader header_from(EdgeHeader header, std::span<const Cell> cells) {
   return header;
 }
 
-/// Runs of letters and digits. % and any sign beyond ASCII count as a letter.
+/// Runs of letters and digits. % and any sign beyond ASCII count as a letter. The s of `Bob's` is no word.
 std::vector<std::string_view> words_of(std::string_view text) {
   const auto is_of_word = [](unsigned char sign) {
     return sign >= 0x80 || sign == '%' || std::isalnum(sign) != 0;
@@ -109,6 +110,8 @@ std::vector<std::string_view> words_of(std::string_view text) {
     const auto first = std::find_if(end, text.end(), is_of_word);
     end = std::find_if_not(first, text.end(), is_of_word);
     if (const std::string_view word = without_blanks({first, end}); !word.empty()) words.push_back(word);
+    const std::string_view rest(end, text.end());
+    if (rest.starts_with("'s") && (rest.size() == 2 || rest[2] == ' ')) end += 2;
   }
   return words;
 }
@@ -128,6 +131,9 @@ bool is_no_unit(std::string_view word) {
 /// The column that can have this unit, and the unit's plain name. The letter case counts: mS is not ms.
 std::optional<std::pair<EdgeColumn, std::string>> unit_in(std::string_view word) {
   if (word == "pA" || word == "mV" || word == "nS") return {{weight_column, plain_name(word)}};
+  if (word.starts_with("picoamp")) return {{weight_column, "pa"}};
+  if (word.starts_with("millivolt")) return {{weight_column, "mv"}};
+  if (word == "nanosiemens") return {{weight_column, "ns"}};
   if (word == "ms" || word == "msec" || word.starts_with("millisec")) return {{delay_column, "ms"}};
   return {};
 }
@@ -150,6 +156,22 @@ bool only_goes_on(std::string_view word) {
 
 bool has_name(std::string_view text, std::string_view name) {
   return plain_name(text).find(name) != std::string::npos;
+}
+
+/// Such as `nanoamperes` or `timesteps`. Alone, `second` and `step` are plain words.
+bool is_spelt_out_unit(std::string_view word) {
+  static const std::regex spelt(
+      "(femto|pico|nano|micro|milli|time)(sec|second|step|amp|ampere|volt|siemens)s?|"
+      "(sec|second|step|tick|amp|ampere|volt|siemen)s");
+  return word == "SI" || std::regex_match(plain_name(word), spelt);
+}
+
+bool is_unit_of_time(std::string_view word) {
+  return std::ranges::count(std::array<std::string_view, 5>{"s", "ms", "sec", "seconds", "steps"}, word) > 0;
+}
+
+bool speaks_of_units(std::string_view text) {
+  return std::ranges::any_of(words_of(text), [](auto word) { return plain_name(word).starts_with("unit"); });
 }
 
 }  // namespace
@@ -236,9 +258,7 @@ bool take_over_units(const EdgeHeader& earlier, EdgeHeader& header) {
 }
 
 bool may_state_units(std::string_view text) {
-  const std::string plain = plain_name(text);
-  return std::ranges::any_of(std::array{"weight", "delay", "unit"},
-                             [&](const char* name) { return plain.find(name) != std::string::npos; });
+  return has_name(text, "weight") || has_name(text, "delay") || speaks_of_units(text);
 }
 
 std::optional<std::string> take_stated_units(std::string_view line, std::uint64_t number,
@@ -246,6 +266,7 @@ std::optional<std::string> take_stated_units(std::string_view line, std::uint64_
   // Only a list of all columns is so terse that any word behind a name may be a unit.
   const bool is_list =
       std::ranges::all_of(edge_columns, [&](std::string_view name) { return has_name(line, name); });
+  const bool is_only_of_weights = !has_name(line, "delay") && !speaks_of_units(line);
   std::optional<EdgeColumn> follows;  // Whatever comes next in its cell may be its unit.
   const char* end = line.data();
   for (const std::string_view word : words_of(line)) {
@@ -262,10 +283,11 @@ std::optional<std::string> take_stated_units(std::string_view line, std::uint64_
       return !is_of_another && std::ranges::count(words_of(title.text), word) > 0;
     };
     if (std::ranges::any_of(header.titles, is_its_title)) continue;
+    if (is_only_of_weights && !column && is_unit_of_time(word)) continue;  // "after 10 s of learning"
     std::string_view stated = word;
     if (const EdgeTitle joined = title_from(std::string(word)); measure_called(joined.name)) {
       stated.remove_prefix(joined.name.size());
-    } else if (!is_unit(word) && (!is_list || !column || only_goes_on(word))) {
+    } else if (!is_unit(word) && !is_spelt_out_unit(word) && (!is_list || !column || only_goes_on(word))) {
       continue;
     }
     const auto found = unit_in(stated);
