@@ -82,6 +82,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [stimuli](stimuli.md) | A stimulus sends listed spikes, Poisson spikes or a current, and has no state to save. |
 | [correlated-noise](correlated-noise.md) | Correlated noise is drawn by bridges, so it too is a function of the step. |
 | [recorders](recorders.md) | A sample splits a subgroup's steps, or the interval, so the kernels know nothing of recorders. |
+| [nestml-listed-forms](nestml-listed-forms.md) | A NESTML text whose meaning would be a guess is refused, while stored runs with it still open. |
 
 ## Learning
 
@@ -96,6 +97,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [normalization](normalization.md) | Rounds use exact sums, and links store their factors for the replay. Schedules cut the replay into phases. | |
 | [individual-synapses](individual-synapses.md) | A value for a whole type edits that type, and any other lies in an array by slot. Parrots' port 1 and `frozen` are silent. | |
 | [dopamine](dopamine.md) | All synapses share a table of the modulator's integral, so each is visited only at its own events. | |
+| [silent-sources](silent-sources.md) | A neuron keeps an old spike only while one of its own synapses waits for it. Applying the changes early would change the weights. | |
 
 ## Model files and output
 
@@ -130,6 +132,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [nests-result-or-a-refusal](nests-result-or-a-refusal.md) | Every error passes one boundary, so that a script gets NEST's result or a refusal. | |
 | [spatial-scripts](spatial-scripts.md) | Only the program knows masks, and a script asks it for positions and pairs. | |
 | [short-lists](short-lists.md) | Thousands of short lists of connections are bundled into a few projections. | |
+| [scripts-after-any-fault](scripts-after-any-fault.md) | Each trial has one folder, and after a fault a script does what a later job does. | |
 
 ## Checkpoints
 
@@ -155,6 +158,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |
 | [a-record-of-any-age](a-record-of-any-age.md) | A recovery leaves the record unread, its copies are spread over all disks, and readers decode on all cores. | |
 | [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
+| [every-copy-after-a-recovery](every-copy-after-a-recovery.md) | A recovery restores every copy of slices, the record and kept steps. | |
 
 ## A run's folder
 
@@ -198,7 +202,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [signs-of-life](signs-of-life.md) | Each rank's own sign of life travels along the links, and launchers have numbers in place of start times. | |
 | [short-messages](short-messages.md) | Processes compare digests of what they know, so that messages do not grow with the machines. | |
 | [done-step-in-a-recovery](done-step-in-a-recovery.md) | While a recovery is held up, all machines show the highest saved step as done. | |
-| [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md) |
+| [generations](generations.md) | A majority of the machines can go on without the others, by dynamic voting. | In part: [votes-in-memory](votes-in-memory.md), [watching-many-machines](watching-many-machines.md) |
 | [a-second-disk-vouches](a-second-disk-vouches.md) | A waiting machine lets a newcomer in only if a machine on another disk vouches for it. | [witness-alone](witness-alone.md) |
 | [finding-cut-links](finding-cut-links.md) | The leader chooses whom to evict from what all machines say of their links. | |
 | [replaced-machines](replaced-machines.md) | To replace half of the disks or more takes a new secret, which shuts the old machines out. | [witness-alone](witness-alone.md) |
@@ -209,6 +213,10 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [spares](spares.md) | A machine outside the generation waits without terms, and joins in an eviction or right after a save. | |
 | [votes-in-memory](votes-in-memory.md) | Only running launchers vote, and each command begins with all machines of its list. | |
 | [one-bad-machine](one-bad-machine.md) | A failing disk or a cut link gets a machine evicted, as silence does. | |
+| [watching-many-machines](watching-many-machines.md) | In a wait, launchers pass their news on in three rings and have no leader, and trouble lowers the traffic. | |
+| [a-thousand-launchers](a-thousand-launchers.md) | A run of 1,008 launchers outlasted a destroyed machine and a kill in its last save. | |
+| [witness-pointers](witness-pointers.md) | Each start that claims a witness's record leaves a pointer to it, which empty disks can find. | |
+| [spares-are-members](spares-are-members.md) | A spare finishes its start before it waits, as a member with an empty disk. | |
 
 ## Slurm and MPI
 

@@ -9,21 +9,20 @@ Older files say *host* both for a machine and for an application of the library.
 
 | Part | Open | Mended |
 | --- | ---: | ---: |
-| [Branches](#branches) | 0 | 90 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 3 | 124 |
-| [Disk space](#disk-space) | 3 | 22 |
-| [Earlier releases](#earlier-releases) | 0 | 54 |
-| [Edge files](#edge-files) | 0 | 46 |
-| [Forecasts and memory](#forecasts-and-memory) | 0 | 21 |
-| [Models and their simulation](#models-and-their-simulation) | 0 | 65 |
-| [Not yet sorted](#not-yet-sorted) | 1 | 13 |
-| [PyNEST scripts](#pynest-scripts) | 0 | 247 |
-| [Reading results](#reading-results) | 1 | 48 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 2 | 121 |
-| [Slurm and MPI](#slurm-and-mpi) | 2 | 71 |
-| [Starting and failing machines](#starting-and-failing-machines) | 2 | 109 |
+| [Branches](#branches) | 0 | 98 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 140 |
+| [Disk space](#disk-space) | 3 | 27 |
+| [Earlier releases](#earlier-releases) | 0 | 57 |
+| [Edge files](#edge-files) | 0 | 47 |
+| [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
+| [Models and their simulation](#models-and-their-simulation) | 1 | 91 |
+| [PyNEST scripts](#pynest-scripts) | 4 | 292 |
+| [Reading results](#reading-results) | 1 | 56 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 140 |
+| [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
+| [Starting and failing machines](#starting-and-failing-machines) | 4 | 123 |
 | [The Python package](#the-python-package) | 0 | 22 |
-| [The command line](#the-command-line) | 0 | 7 |
+| [The command line](#the-command-line) | 1 | 9 |
 | [The library](#the-library) | 0 | 47 |
 
 ## Branches
@@ -118,11 +117,18 @@ Older files say *host* both for a machine and for an application of the library.
 - [1803](1803-a-live-origin-is-called-damaged.md) a branch called the record of a live origin damaged
 - [2082](2082-a-silent-type-could-not-branch.md) a run with a silent type could not be branched
 - [2120](2120-no-branch-with-silent-synapses.md) a run with silent learning synapses could not be branched from a brief checkpoint
+- [2578](2578-a-waiting-machine-branches-from-its-old-step.md) `branch` on a machine that waits as a spare begins at its old step
+- [2579](2579-an-old-first-disk-shortens-a-branch.md) a branch from a kept step takes an old first disk's duration
+- [2640](2640-the-origins-spare-refuses-a-branch.md) the origin's spare refuses a branch at the moment when it is needed
+- [2641](2641-a-live-origins-spare-bars-a-kept-step.md) a live origin's spare bars a branch from a kept step
+- [2646](2646-a-replaced-disk-bars-a-kept-step.md) a replaced disk bars a branch from a kept step
+- [2647](2647-another-users-branch-stops-a-live-origin.md) another user's branch stops a live origin
+- [2662](2662-the-manuals-branch-is-refused.md) the manual's branch from a kept step was refused
+- [2781](2781-branch-asks-what-the-witness-knows.md) after a crash in a save, `branch` asks for `--from-step` although all disks are there
 
 ## Checkpoints and folders
 
 - [614](614-a-lost-disk-costs-minutes.md) **Open:** at the target's load, a lost disk costs 176 to 228 s, not 120
-- [1261](1261-a-zeroed-later-block-of-slices.md) **Open:** a zeroed later block of the folder `slices` stops every resume
 - [1262](1262-a-broken-inode-at-the-top-of-a-folder.md) **Open:** a broken inode at the top of a run's folder stops every resume
 - [2](2-unused-learning-type.md) an unused STDP type made brief checkpoints unloadable
 - [3](3-run-removes-the-users-files.md) a run removed the user's files in its folder
@@ -236,6 +242,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1123](1123-a-mending-reports-an-earlier-digest.md) a mending after the end reported an earlier step's `weights_digest`
 - [1141](1141-a-broken-folder-of-all-slices.md) a broken `checkpoints/slices` or `checkpoints/bases` stops every resume
 - [1260](1260-a-broken-inode-of-a-slice-on-one-disk.md) on one disk, a broken inode of a link's file stops every resume
+- [1261](1261-a-zeroed-later-block-of-slices.md) a zeroed later block of the folder `slices` stops every resume
 - [1263](1263-a-file-sent-home-lands-beside-its-substitute.md) a file that is sent home lands beside its substitute
 - [1298](1298-run-resume-ignores-gathered-folders.md) `run --resume` begins at step 0 beside gathered folders
 - [1413](1413-a-failed-check-removes-a-new-folder.md) a failed check removed a folder in which another rank was about to write
@@ -248,6 +255,21 @@ Older files say *host* both for a machine and for an application of the library.
 - [1802](1802-removing-a-kept-step-ends-the-run.md) removing a kept step could end the run
 - [1821](1821-a-kept-step-has-one-copy-less.md) a failed listing leaves a kept step one copy short
 - [1910](1910-a-foreign-fallback-is-refused-late.md) another run's older checkpoint is refused only after the folder has changed
+- [2521](2521-weights-needed-a-temporary-folder.md) `weights` of a script's finished run needed a temporary folder
+- [2550](2550-three-neighbours-of-eight-take-both-copies.md) three neighbours of eight take both copies of slices
+- [2551](2551-old-damage-outlasts-a-recovery.md) old damage to the record outlasts a recovery
+- [2552](2552-gather-drops-a-file-that-it-cannot-read.md) `gather` drops a file that it cannot read
+- [2553](2553-two-mended-losses-cost-a-kept-step.md) two mended losses cost a kept step
+- [2554](2554-one-damaged-file-costs-a-kept-step.md) one damaged file costs a kept step
+- [2555](2555-a-step-that-was-not-kept-is-listed.md) a step that failed to be kept is listed as kept
+- [2570](2570-an-unused-dopamine-type-bars-a-resume.md) a dopamine type that no projection used barred a resume, and a branch with a gain
+- [2572](2572-a-second-start-on-nfs.md) on NFS, a second start of a live script doubled or emptied its spike file
+- [2574](2574-small-weights-cut-counts.md) with small weights, a resume lost the spikes on their way to parrots
+- [2629](2629-a-resume-at-a-kept-step-keeps-it-twice.md) a resume at a kept step keeps it twice
+- [2648](2648-removing-a-kept-step-stops-the-run.md) removing a kept step stops the run
+- [2676](2676-gather-leaves-the-only-intact-model.md) `gather` leaves the only intact model behind
+- [2683](2683-gather-of-a-live-folder-spoils-a-backup.md) `gather` from a live folder spoils a good backup
+- [2694](2694-two-lost-disks-during-a-refill.md) two lost disks during a refill cost all saved steps
 
 ## Disk space
 
@@ -276,6 +298,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [1444](1444-the-plan-omits-a-frames-key.md) the planned budget was too small for one neuron's voltage
 - [1445](1445-no-room-for-a-small-process-copies.md) a small process got no room for its copy of a large one's part
 - [2140](2140-fresh-links-take-the-sent-links-room.md) fresh links fill the disk, and the run stops
+- [2280](2280-no-room-for-own-traces.md) `plan` had no room for the traces of single synapses
+- [2520](2520-no-room-for-two-forced-checkpoints.md) a script outgrew the room that the manual named for it
+- [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values
+- [2523](2523-a-budget-refused-own-traces-that-fitted.md) a budget refused a checkpoint with own traces that fitted
+- [2524](2524-much-pending-input-outgrows-the-plan.md) a checkpoint with much pending input is larger than planned
 
 ## Earlier releases
 
@@ -333,6 +360,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [1076](1076-a-model-files-dropped-gain-was-doubted.md) a right branch of a model file was doubted as a script's
 - [1114](1114-a-new-name-hides-divided-weights.md) a renamed population hid a run with bug 1014
 - [1741](1741-a-wrong-sample-digest-while-the-first-disk-is-refilled.md) an old run got a wrong sample digest if its first disk was lost
+- [2678](2678-a-chain-of-old-branches-doubles-the-wait.md) each link in a chain of old branches doubled the time of every command
+- [2682](2682-a-moved-project-loses-a-doubt.md) a project under another path lost a branch's doubt for good
+- [2686](2686-gather-drops-the-verdict-on-an-old-run.md) `gather` drops the verdict on an old run
 
 ## Edge files
 
@@ -382,9 +412,12 @@ Older files say *host* both for a machine and for an application of the library.
 - [1421](1421-units-before-a-second-header.md) a second header dropped the units above it
 - [1481](1481-a-later-header-drops-units.md) a line above the header lost its units
 - [1482](1482-punctuation-in-a-unit-is-dropped.md) signs in a title were dropped
+- [2584](2584-a-remark-with-other-units-is-skipped.md) an edge file's remark with other units was skipped above the header
 
 ## Forecasts and memory
 
+- [2720](2720-the-plan-leaves-out-awaited-spikes.md) **Open:** the plan leaves out the spikes that synapses of silent sources wait for
+- [2721](2721-the-plan-leaves-out-a-replays-tables.md) **Open:** the plan leaves out a replay's tables
 - [135](135-memory-of-a-cut-interval.md) a last, partial interval took several times the planned memory
 - [136](136-burst-of-doubles.md) a burst of weights that stay doubles passed `plan`'s bound
 - [137](137-memory-of-long-delays.md) with delays of a second, `by-source` took four times the memory, and `plan` was far off
@@ -406,9 +439,15 @@ Older files say *host* both for a machine and for an application of the library.
 - [1092](1092-plan-left-out-parameters-by-position.md) `plan` leaves out parameters that go by position
 - [1122](1122-the-plan-refused-a-run-that-fits.md) the plan refused a run that fits
 - [1824](1824-plan-omits-the-factors.md) `plan` left out the factors of normalization
+- [2619](2619-silent-sources-made-the-state-grow.md) rarely firing neurons made memory, checkpoints and the replay grow with the run's age
+- [2620](2620-a-recovery-took-memory-for-the-whole-network.md) a recovery took memory for the whole network in every process
+- [2622](2622-a-replay-held-every-phase.md) a replay held the network once for each phase of a schedule
+- [2623](2623-a-replay-tabulated-every-step-of-a-modulator.md) `weights` of a long dopamine run needed memory for each step
+- [2632](2632-plan-missed-a-linear-models-coefficients.md) plan missed a linear model's coefficients
 
 ## Models and their simulation
 
+- [2824](2824-a-variable-beyond-its-bound-gets-a-steps-spikes-as-one.md) **Open:** a variable that is beyond its bound gets a step's spikes as one
 - [1](1-copies-of-an-unused-type.md) copies of an unused `tsodyks2_synapse` type delivered wrong weights
 - [60](60-conductances-near-the-threshold.md) `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 - [61](61-round-plastic-jumps.md) onto `iaf_psc_delta`, a plastic synapse with a round weight delivered only float32
@@ -474,26 +513,39 @@ Older files say *host* both for a machine and for an application of the library.
 - [2022](2022-aeif-psc-drops-a-second-spike.md) `aeif_psc_exp` and `aeif_psc_alpha` dropped a second spike within a step
 - [2081](2081-an-own-kplus-missed-the-early-spikes.md) a synapse's own Kplus missed its target's early spikes
 - [2170](2170-a-port-without-a-time-constant.md) a model file could reach a port that `tau_syn` has no entry for
-
-## Not yet sorted
-
-- [2524](2524-much-pending-input-outgrows-the-plan.md) **Open:** a checkpoint with much pending input is larger than planned
-- [2260](2260-a-loop-over-pairs-is-quadratic.md) a loop that sets the weights of single pairs takes quadratic time
-- [2280](2280-no-room-for-own-traces.md) `plan` had no room for the traces of single synapses
-- [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md) a dopamine weight that was set near a bound read back wrong
-- [2321](2321-a-set-dopamine-weight-was-delivered-beyond-its-bound.md) a set dopamine weight was delivered beyond its bound
-- [2322](2322-held-spikes-met-the-old-dopamine-parameters.md) held spikes met the old parameters of dopamine
-- [2323](2323-dopamine-synapses-were-changed-between-nests-visits.md) dopamine synapses were read and changed between NEST's visits
-- [2360](2360-a-warning-contradicts-itself.md) a warning of slow copies contradicted itself
-- [2361](2361-a-rank-copies-its-model.md) a job's rank held its model twice
-- [2520](2520-no-room-for-two-forced-checkpoints.md) a script outgrew the room that the manual named for it
-- [2521](2521-weights-needed-a-temporary-folder.md) `weights` of a script's finished run needed a temporary folder
-- [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values
-- [2523](2523-a-budget-refused-own-traces-that-fitted.md) a budget refused a checkpoint with own traces that fitted
-- [2545](2545-a-chief-killed-as-the-script-ends.md) a chief that was killed with its shell as the script ended left the other machines waiting
+- [2581](2581-weight-events-sorted-by-weight.md) a `weight_recorder` sorted one step's events by their weights
+- [2582](2582-a-random-neurons-noise-ignored-its-populations-name.md) a random neuron's noise ignored its population's name and stream
+- [2583](2583-synapse-values-reach-only-port-1.md) `[[synapse_values]]` without a `receptor_type` reached only port 1
+- [2600](2600-another-file-of-a-model-ran-the-old.md) another file of a model ran the old text
+- [2601](2601-a-held-potential-moved-within-a-linear-step.md) a held potential moved within a linear step
+- [2602](2602-a-release-in-the-state-lost-the-projections.md) a release in the state lost the projection's weight
+- [2603](2603-a-loaded-model-lost-its-nestml-file.md) a loaded model lost its NESTML file
+- [2604](2604-a-branch-ignored-an-array-of-initial-values.md) a branch ignored an array of initial values
+- [2605](2605-a-short-array-overwrote-other-defaults.md) a short array overwrote other defaults
+- [2606](2606-a-targets-higher-priority-was-ignored.md) a target's higher priority was ignored
+- [2607](2607-a-caught-error-hid-an-unsupported-parameter-of.md) a caught error hid an unsupported parameter of a trace
+- [2608](2608-a-remainder-ignored-its-divisors-unit.md) a remainder ignored its divisor's unit
+- [2609](2609-a-port-beside-a-plain-number-was-1.md) a port beside a plain number was 1,000 times NESTML 8's
+- [2610](2610-a-mistyped-name-was-read-as-a-unit.md) a mistyped name was read as a unit
+- [2611](2611-a-chain-of-comparisons-was-read-as-in.md) a chain of comparisons was read as in C
+- [2612](2612-a-poisson-mean-above-700-drew-nothing.md) a Poisson mean above 700 drew nothing
+- [2613](2613-an-old-copy-of-a-model-replaced-it.md) an old copy of a model replaced it in a script
+- [2614](2614-bounds-in-a-function-did-not-limit-a.md) bounds in a function did not limit a normalization
+- [2615](2615-a-marked-port-without-a-partner-dropped-spikes.md) a marked port without a partner dropped spikes
+- [2663](2663-a-sine-beyond-1-stopped-a-modulated-poisson.md) a sine beyond 1 stopped a modulated Poisson input
+- [2664](2664-nestml-8s-refractory-timer-was-refused.md) NESTML 8's refractory timer was refused
+- [2665](2665-a-boolean-was-refused-as-a-parameter-and.md) a boolean was refused as a parameter and as state
+- [2820](2820-a-lone-carriage-return-did-not-end-a.md) a lone carriage return did not end a comment
+- [2821](2821-a-variable-named-id-or-times-replaced-a.md) a variable named id or times replaced a column of a script's events
+- [2822](2822-neurons-shared-a-coefficient-that-differed-in-the.md) neurons shared a coefficient that differed in the sign of 0
+- [2823](2823-a-module-in-the-working-folder-hid-an.md) a module in the working folder hid an installed one
 
 ## PyNEST scripts
 
+- [2589](2589-aeif-fires-other-spikes-than-in-nest.md) **Open:** an `aeif` neuron with a `Delta_T` of 0 fires fewer spikes than in NEST
+- [2595](2595-a-copy-of-a-status-lacks-keys.md) **Open:** a loop over a status lacks keys without a word
+- [2621](2621-a-scripts-recovery-grows-with-its-age.md) **Open:** a script's recovery grows with its age
+- [2800](2800-a-reward-within-a-sources-slice.md) **Open:** a reward in the slice of a source's spike acts a little later than in NEST
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -735,12 +787,57 @@ Older files say *host* both for a machine and for an application of the library.
 - [2084](2084-a-default-froze-generators.md) a default froze generators
 - [2160](2160-another-types-change-shifted-dopamine-weights.md) a change to another synapse type shifted dopamine weights
 - [2161](2161-a-set-dopamine-weight-shifts-its-types-others.md) a set dopamine weight shifts the others of its type
+- [2260](2260-a-loop-over-pairs-is-quadratic.md) a loop that sets the weights of single pairs takes quadratic time
+- [2320](2320-a-dopamine-weight-set-near-a-bound-read-back-wrong.md) a dopamine weight that was set near a bound read back wrong
+- [2321](2321-a-set-dopamine-weight-was-delivered-beyond-its-bound.md) a set dopamine weight was delivered beyond its bound
+- [2322](2322-held-spikes-met-the-old-dopamine-parameters.md) held spikes met the old parameters of dopamine
+- [2323](2323-dopamine-synapses-were-changed-between-nests-visits.md) dopamine synapses were read and changed between NEST's visits
 - [2400](2400-a-spare-keeps-a-taken-back-checkpoint.md) a spare kept a checkpoint that its script had taken back
 - [2401](2401-an-old-end-passes-for-another-history.md) a script's earlier end passed for another history
 - [2402](2402-a-returning-machine-ends-the-script.md) a mistake in a returning machine's command ended the script
 - [2403](2403-a-later-job-inherits-spares.md) a script's later job inherited the earlier one's spares
 - [2440](2440-a-kill-lost-a-loop-of-integer-weights.md) a kill lost a loop that gave single static weights an integer
 - [2460](2460-a-worker-meets-a-namesake-of-a-package.md) a worker fails beside a script's `numpy.py` or `spikemux.py`
+- [2545](2545-a-chief-killed-as-the-script-ends.md) a chief that was killed with its shell as the script ended left the other machines waiting
+- [2564](2564-the-last-checkpoint-goes-too-early.md) a script that went on removed its last checkpoint before it had saved another
+- [2565](2565-no-answers-without-a-script.md) a script that was killed as it went on cost all saved steps
+- [2566](2566-a-full-disk-sends-a-job-back-to-0.md) a full disk sent the later job back to step 0
+- [2567](2567-a-later-job-drops-the-further-run.md) a later job dropped the run that had got further
+- [2568](2568-a-killed-launcher-restarts-from-0.md) a killed topmost process, or a full budget, restarted a kept script from step 0
+- [2569](2569-the-answers-have-no-copy.md) a lost first disk, or one flipped bit, ended a script for good
+- [2571](2571-a-replaced-weight-recorder-could-not-be-read.md) a replaced `weight_recorder`'s events could not be read from the kept run
+- [2575](2575-a-taken-back-checkpoint-returns.md) a checkpoint that was taken back returned, and gave wrong spikes
+- [2576](2576-a-later-job-stores-no-changes.md) a later job stored no changes until its program had started
+- [2577](2577-a-kill-mixes-a-recorders-file.md) a kill left old and new events in one recorder's file
+- [2580](2580-weight-events-before-their-start.md) a script's run recorded weight events while their recorder was closed
+- [2585](2585-a-disconnect-after-a-set-removes-all.md) `Disconnect` after a `set` removed a whole `Connect`
+- [2586](2586-dopamine-learned-the-other-way.md) near a balance, dopamine depressed where NEST potentiates
+- [2587](2587-dopamine-weights-between-visits.md) dopamine weights differed from NEST's within a slice, or after a new `deliver_interval`
+- [2588](2588-a-random-neurons-noise-depended-on-a-seed.md) a random neuron's noise depended on a seed that was replaced
+- [2590](2590-a-shortened-list-of-one-gif-neuron.md) a shortened list of one `gif` neuron kept its adaptation
+- [2591](2591-frozen-neurons-went-on.md) frozen neurons reported currents of spikes that they never fired, or an old potential
+- [2592](2592-a-written-model-had-only-the-last-window.md) a written model kept only a `weight_recorder`'s last window
+- [2593](2593-a-kept-run-had-other-samples.md) a kept run had other samples than its script
+- [2594](2594-the-librarys-recordables-were-not-nests.md) the library's recordables were not NEST's
+- [2649](2649-a-failed-trial-bars-a-sweep.md) a trial that failed barred a sweep from going on
+- [2650](2650-a-crash-in-the-last-save.md) a crash in the last save made a finished trial failed
+- [2651](2651-a-gap-among-the-run-folders.md) a gap among the run folders barred a sweep from going on
+- [2652](2652-a-retry-drops-reads.md) a retried start, or a power loss after a new start, barred all later jobs
+- [2653](2653-a-script-refuses-its-own-files.md) a script refused its own files after a power loss or an early end
+- [2654](2654-a-later-job-inherits-the-layout.md) a later job inherited the old list of machines, or `--racks`
+- [2655](2655-a-killed-answers-process.md) a killed `answers` process ended the script
+- [2656](2656-a-chief-killed-before-its-last-answer.md) a chief that was killed before its last answer delayed the script
+- [2657](2657-gather-refuses-an-outdated-disk.md) `gather` refused a disk that had missed a script's job
+- [2658](2658-a-default-lambda-beside-individual-ones.md) a default `lambda` was refused beside individual ones
+- [2659](2659-a-loop-of-connects-met-the-limit-of-sets.md) a loop of `Connect`s met the limit of 4,096 sets
+- [2660](2660-from-nest-crashes-on-two-models.md) `from_nest` crashed on `iaf_cond_exp_sfa_rr` and on a `volume_transmitter`
+- [2687](2687-a-seed-kept-listed-spatial-wiring.md) `--seed` kept a written model's random spatial wiring
+- [2688](2688-a-seed-kept-later-draws.md) `--seed` kept what a script drew after its first `Simulate`
+- [2689](2689-lists-of-synapse-parameters-piled-up.md) each new list of synapse parameters stayed in memory
+- [2690](2690-a-loop-of-steps-was-quadratic.md) a loop of new steps took quadratic room and time
+- [2691](2691-a-lesion-barred-the-kernels-status.md) a lesion of a large rule barred the kernel's status
+- [2740](2740-a-script-cannot-accept-lost-steps.md) a script was told to add an option that it lacked
+- [2741](2741-a-later-job-on-too-few-machines.md) a later job without the machines that hold the state began at step 0
 
 ## Reading results
 
@@ -793,11 +890,17 @@ Older files say *host* both for a machine and for an application of the library.
 - [1782](1782-dopamine-doubled-the-shown-rates.md) dopamine synapses doubled the rates that a run shows
 - [1783](1783-the-cost-of-saving-left-out-waits.md) the cost of saving left out waits for a save
 - [1822](1822-stats-fails-under-a-memory-limit.md) `stats` fails under a limit on the address space
+- [2596](2596-compare-misreads-weight-events.md) `compare` passed runs whose weight events differed, and rejected equal ones
+- [2597](2597-status-shows-stale-dopamine-weights.md) `status` and `plot` showed stale dopamine weights
+- [2598](2598-the-mean-weight-is-far-off.md) the measured mean weight was off by half, or missing
+- [2599](2599-weights-at-their-bounds-are-missed.md) `status` and the histogram missed weights at a lower, individual or scheduled bound
+- [2616](2616-a-full-nfs-disk-cuts-an-export-short.md) a full NFS disk cut an export short, with status 0
+- [2617](2617-a-finished-run-on-nfs-reads-as-failed.md) on NFS, a finished run read as failed and empty for a minute
+- [2661](2661-a-rewiring-script-is-never-measured.md) a script that rewired was never measured
+- [2674](2674-a-plot-shows-small-weights-as-zero.md) `plot` showed small weights as a flat line at 0
 
 ## Replaced machines and backups
 
-- [1384](1384-a-refused-start-lengthens-a-log.md) **Open:** a refused start lengthens a log of changes
-- [1409](1409-a-copy-displaces-a-waiting-run.md) **Open:** a copy takes over a run whose first machine is paused
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -898,6 +1001,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1381](1381-a-broken-move-leaves-two-witnesses.md) a move that breaks off leaves two witnesses
 - [1382](1382-a-failed-move-counts.md) a failed move passes for the record in the next epoch
 - [1383](1383-sleeper-removes-a-former-layout.md) a woken recovery removes the layout that its successor has gone back to
+- [1384](1384-a-refused-start-lengthens-a-log.md) a refused start lengthens a log of changes
 - [1400](1400-a-copied-witness-is-not-shared.md) a witness that each machine had copied passed for a shared one
 - [1401](1401-a-lost-etcd-has-no-way-on.md) a lost etcd had no printed way on
 - [1402](1402-another-name-closes-the-witness.md) another name for the same witness could close its only record
@@ -905,6 +1009,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1405](1405-a-waiting-start-denies-saved-steps.md) a start that waits for its witness says that nothing is saved
 - [1407](1407-a-requeued-job-begins-anew.md) a job that gets only other nodes begins at step 0
 - [1408](1408-a-crash-before-the-marks-stops-an-application.md) a crash between a swap and its marks stopped an application for good
+- [1409](1409-a-copy-displaces-a-waiting-run.md) a copy takes over a run whose first machine is paused
 - [1410](1410-a-damaged-mark-hides-a-missing-disk.md) without a witness, a damaged mark hid that a disk was missing
 - [1411](1411-a-disk-from-before-the-witness.md) a disk from before the run had a witness passed it by
 - [1500](1500-a-copy-of-a-moved-witness-speaks.md) the copy of a witness that had moved still spoke for the run
@@ -919,6 +1024,23 @@ Older files say *host* both for a machine and for an application of the library.
 - [1725](1725-a-spares-folder-passes-for-a-new-run.md) a spare's folder passed for a run that had not begun
 - [1726](1726-a-printed-list-keeps-its-racks-and-spares.md) the shorter list that a failed start printed was refused
 - [1823](1823-misleading-words-about-gather.md) two messages about `gather` mislead
+- [2556](2556-a-waiting-spare-begins-the-run-anew.md) with a spare still waiting, `resume` on empty disks begins at step 0
+- [2557](2557-a-first-command-without-resume-hides-the-witness.md) `run --resume` on empty disks begins at 0 if the first command lacked `--resume`
+- [2558](2558-a-moved-witness-lets-a-job-begin-anew.md) a job on empty disks begins at 0 after its witness has moved
+- [2559](2559-a-failed-read-counts-as-no-record.md) a read-only witness counts as having no record
+- [2560](2560-another-working-folder-hides-the-witness.md) from another working folder, the witness is not found
+- [2561](2561-an-extended-origin-lets-a-branch-begin-anew.md) a branch's job begins anew once its origin was extended
+- [2562](2562-a-disk-from-before-the-witness-goes-back-alone.md) one disk's image from before the run had a witness takes it back
+- [2563](2563-a-replaced-witness-comes-back.md) a replaced witness that comes back lets old disks take saved steps back
+- [2618](2618-a-stored-address-gets-the-password.md) `branch` sends the etcd password to any address that its origin names
+- [2642](2642-a-spare-counts-as-a-missing-disk.md) a spare counts as a missing disk, and hears of no refusal
+- [2643](2643-gather-refuses-a-spare-that-joined-later.md) `gather` refuses a spare that joined later
+- [2644](2644-a-copy-takes-over-during-a-build.md) a copy takes a live run over while rank 0 builds
+- [2645](2645-no-dead-machine-is-named-while-the-witness-is-away.md) while the witness is away, a dead machine is not named, and `--timeout` is ignored
+- [2669](2669-a-silent-etcd-member-lets-a-copy-take-over.md) a silent member of etcd lets a copy take a waiting run over
+- [2670](2670-etcd-works-with-etcdctl-but-not-with-a-run.md) an etcd that serves `etcdctl` makes a run wait for an hour
+- [2685](2685-a-backup-over-the-witness-revives-sleepers.md) a backup that is copied over the witness lets replaced machines go on
+- [2780](2780-a-foreign-folder-names-machines-and-a-secret.md) another user's folder chooses the machines to call, and the secret
 
 ## Slurm and MPI
 
@@ -995,11 +1117,17 @@ Older files say *host* both for a machine and for an application of the library.
 - [1313](1313-a-stop-under-intel-mpi-aborts-the-job.md) under Intel MPI, a stop by a signal aborted the job
 - [1360](1360-two-nodes-share-what-lies-below-a-mount.md) two nodes that share what lies below a mount point can mark it
 - [1441](1441-the-submitting-node-marks-its-mount-point.md) the node that had submitted a job marked the folder below its mount point
+- [2361](2361-a-rank-copies-its-model.md) a job's rank held its model twice
+- [2573](2573-two-tasks-mark-a-local-folder-as-shared.md) a node with two tasks and no mount marked its own disk as shared
+- [2672](2672-racks-end-a-job-at-its-first-lost-node.md) `--racks` ended a job at its first lost node
+- [2673](2673-a-job-repeats-a-word-for-one-start.md) a job repeated `--accept-lost-steps` at every restart
 
 ## Starting and failing machines
 
 - [147](147-starved-rank.md) **Open:** a rank that gets no core names others late, or is named itself
-- [1200](1200-lost-large-packets-cost-the-partner.md) **Open:** a machine that loses large packets gets its healthy partner evicted
+- [2638](2638-each-rank-stops-all-for-its-own-core.md) **Open:** each rank stops all machines for its own core
+- [2639](2639-passing-load-moves-neurons.md) **Open:** passing load moves neurons again and again
+- [2700](2700-the-start-has-one-leader.md) **Open:** at a start, the first machine's link carries the calls of all
 - [8](8-stop-gives-up-a-slow-save.md) a stop gave up a save that was only slow
 - [50](50-report-of-a-stop-outlives-an-eviction.md) a stop's report outlived an eviction
 - [52](52-launcher-of-another-list-is-let-in.md) a launcher of another run or list was let in
@@ -1100,6 +1228,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1160](1160-old-calls-dismiss-a-late-machine.md) the first calls of a waiting machine dismiss one that comes late
 - [1162](1162-a-late-reader-is-dismissed.md) a machine that reads its messages late is dismissed as outdated
 - [1185](1185-signs-of-life-hide-a-starved-rank.md) a rank's signs of life hid that it was starved
+- [1200](1200-lost-large-packets-cost-the-partner.md) a machine that loses large packets gets its healthy partner evicted
 - [1201](1201-a-cached-address-shuts-the-successor-out.md) a cached address shut a machine's successor out
 - [1202](1202-a-thread-stuck-in-its-wait.md) a thread that was stuck in its wait never got its machine evicted
 - [1253](1253-a-slow-link-keeps-a-start-asking.md) a slow link kept a start asking for ever
@@ -1109,6 +1238,19 @@ Older files say *host* both for a machine and for an application of the library.
 - [2000](2000-a-start-with-spares-blames-them.md) a start with spares blamed them for lost state
 - [2220](2220-a-disturbed-start-gives-uneven-shares.md) a disturbed start gave equal machines uneven shares
 - [2221](2221-a-script-keeps-a-lost-machines-rack.md) a script's next run kept a lost machine's rack
+- [2360](2360-a-warning-contradicts-itself.md) a warning of slow copies contradicted itself
+- [2633](2633-a-storm-of-calls.md) one pause or death sets off a storm of calls that never ends
+- [2634](2634-a-healthy-machine-goes-for-a-dead-one.md) a healthy machine is evicted in place of a dead one
+- [2635](2635-the-test-of-a-cut-keeps-it-cut.md) the test of a short cut keeps a slow link cut
+- [2636](2636-the-alarm-keeps-a-slow-link-full.md) the ranks' alarm keeps a slow link full for ever
+- [2637](2637-a-flapping-first-machine.md) a first machine whose link flaps bars both the eviction and the timeout
+- [2666](2666-status-names-every-rank.md) in a shared folder, a cut makes `status` name every rank
+- [2667](2667-the-losing-half-hides-the-run.md) in a shared folder, the losing half of a cut hides the live run from `status`
+- [2668](2668-an-early-pause-without-udp.md) without UDP, an early pause names healthy ranks
+- [2671](2671-a-stop-while-half-rebuild.md) Ctrl-C in an eviction of half of the machines stops only one machine
+- [2693](2693-own-copies-fill-the-queue.md) a run's own copies make a stop give up its save
+- [2701](2701-no-start-on-narrow-links.md) a run does not start on narrow links
+- [2760](2760-a-short-pause-can-still-delay-the-naming.md) a short pause of all can still put the naming off beyond 2 s
 
 ## The Python package
 
@@ -1137,6 +1279,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## The command line
 
+- [2695](2695-a-kill-in-a-runaways-stop.md) **Open:** after a kill in a runaway's stop, the run goes on without naming it
 - [163](163-set-with-equals-in-a-name.md) `--set` could not name a section with `=` in its name
 - [184](184-paths-that-are-not-utf8.md) a path that is not UTF-8 was stored wrongly
 - [590](590-printed-command-drops-options.md) the printed command dropped a new `--duration`
@@ -1144,6 +1287,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [990](990-a-flags-bad-value.md) `--audit=junk` said only "stoll"
 - [1033](1033-restart-refuses-a-position.md) `--restart` refused a position that `--set` takes
 - [1075](1075-a-flags-huge-value.md) a flag's huge value still said only "stoll"
+- [2684](2684-the-printed-command-turns-the-audit-on.md) the printed command turned `--audit=off` into `--audit`
+- [2692](2692-a-fault-changes-what-stop-above-sees.md) a kill or an extension made `--stop-above` miss a runaway, or report a false one
 
 ## The library
 
