@@ -11,13 +11,13 @@ Older files say *host* both for a machine and for an application of the library.
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
 | [Checkpoints and folders](#checkpoints-and-folders) | 2 | 140 |
-| [Disk space](#disk-space) | 3 | 27 |
+| [Disk space](#disk-space) | 3 | 34 |
 | [Earlier releases](#earlier-releases) | 0 | 57 |
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
 | [Models and their simulation](#models-and-their-simulation) | 1 | 91 |
 | [PyNEST scripts](#pynest-scripts) | 4 | 292 |
-| [Reading results](#reading-results) | 1 | 56 |
+| [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 140 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
 | [Starting and failing machines](#starting-and-failing-machines) | 4 | 123 |
@@ -303,6 +303,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [2522](2522-no-room-for-packed-texts.md) `plan` had no room for a text with packed values
 - [2523](2523-a-budget-refused-own-traces-that-fitted.md) a budget refused a checkpoint with own traces that fitted
 - [2524](2524-much-pending-input-outgrows-the-plan.md) a checkpoint with much pending input is larger than planned
+- [2624](2624-an-old-disk-bars-every-resume.md) an old disk of the planned size bars every resume
+- [2625](2625-uneven-machines-outgrow-the-plan.md) uneven machines outgrow the planned budget
+- [2626](2626-a-dopamine-run-outgrows-the-plan.md) a dopamine run outgrows the planned budget
+- [2627](2627-recorded-weights-outgrow-the-plan.md) recorded weights on hubs outgrow the planned budget
+- [2628](2628-each-hard-link-counts-in-full.md) a budget counts each hard link of a kept step in full
+- [2630](2630-a-refilled-first-disk-breaks-the-budget.md) a refilled first disk breaks a budget that fits
+- [2631](2631-a-recovery-writes-beyond-the-budget.md) a recovery writes beyond the budget
 
 ## Earlier releases
 
@@ -898,6 +905,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2617](2617-a-finished-run-on-nfs-reads-as-failed.md) on NFS, a finished run read as failed and empty for a minute
 - [2661](2661-a-rewiring-script-is-never-measured.md) a script that rewired was never measured
 - [2674](2674-a-plot-shows-small-weights-as-zero.md) `plot` showed small weights as a flat line at 0
+- [2679](2679-a-repeated-command-erases-the-weights-digest.md) a repeated command erases `weights_digest`
 
 ## Replaced machines and backups
 
