@@ -178,6 +178,9 @@ class Model:
         for holder, key in _nestml_files(document):
             text = self._located(holder[key], path, "the NESTML file")
             holder[key] = os.path.abspath(text) if is_linked else relative(text, folder)
+            if key == "file":  # Any text is that of another file, which may have had the same name.
+                holder.pop("text", None)
+                holder.pop("text_of", None)
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
                 edges = save_edges([edges], path, number, is_durable)[0]

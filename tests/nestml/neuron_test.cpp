@@ -73,6 +73,8 @@ TEST(Nestml, ExpressionsHaveTheirValuesAsConstantsAndInAStep) {
       {"integer", "-two * 1.9", -3},
       {"ms", "two * 1100 ms % 1 s", 200},
       {"ms", "two * 110 ms % (1 / 10 Hz)", 20},
+      {"real", "(two * 625 ms / s) % 1", 0.25},
+      {"real", "(two * 0.625) % (500 ms / s)", 0.25},
       {"real", "two * 1e3 * ms / s + two * 1 V / 4 mV", 502},
       {"cm", "two * cm", 2},
       {"integer", "steps(two * 0.101 ms)", 3},
@@ -236,6 +238,16 @@ TEST(Nestml, DrawsHaveTheirMoments) {
   EXPECT_NEAR(neuron["nn"] / draws, 9, 0.26);
   EXPECT_NEAR(neuron["un"] / draws, 0, 0.035);
   EXPECT_NEAR(neuron["p"] / draws, 4, 0.04);
+}
+
+TEST(Nestml, ARatioOfUnitsInADrawKeepsItsFactor) {
+  for (const char* draw :
+       {"random_normal(5, 1 ms / s)", "random_uniform(5, 1 ms / s)", "random_normal(5000 ms / s, 0.001)",
+        "random_normal(5000 ms / s, 1 ms / s)", "5 + random_normal(0, 1 ms / s)"}) {
+    Neuron neuron(fmt::format("model m:\n state:\n  x real = 0\n update:\n  x = {}\n", draw));
+    neuron.run(1);
+    EXPECT_NEAR(neuron["x"], 5, 0.01) << draw;
+  }
 }
 
 TEST(Nestml, OnlyTheTokensAndBlocksIdentifyAModel) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "nestml/texts.hpp"
+#include "simulator/equations/rule_equations.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim::test {
@@ -64,6 +65,25 @@ TEST(NestmlSynapse, ABoundInAnotherFormIsNoted) {
     EXPECT_FALSE(changing_by(change).may_have_other_bound) << change;
 }
 
+TEST(NestmlSynapse, ABoundOnTheStepIsNoted) {
+  for (const char* change :
+       {"w -= min(0.5, w - 3)", "w += min(0.5, 9 - w)", "w += clip(0.5, 0 - w, 9 - w)",
+        "w *= min(1.1, 9 / w)", "dw real = 0.5\n  if w + dw > 9:\n   dw = 9 - w\n  w += dw",
+        "w = max(2, w + min(0.5, 9 - w))"})
+    EXPECT_TRUE(changing_by(change).may_have_other_bound) << change;
+  for (const char* change : {"w -= min(0.5, w)", "w += 0.1 * max(0, 9 - w)", "w += tanh(w)",
+                             "w += w < 9 ? 1 : 0.5", "w = min(9, w + min(0.5, 9 - w))"})
+    EXPECT_FALSE(changing_by(change).may_have_other_bound) << change;
+}
+
+// As in 0.10.0, whose stored runs rest on it.
+TEST(NestmlSynapse, OnlyPlainBoundsShapeTheInput) {
+  EXPECT_EQ(changing_by("w = held(w + 1)").range.low, 0);
+  EXPECT_EQ(changing_by("w = held(w + 1)").range.high, 9);
+  EXPECT_EQ(changing_by("w = not w <= 9 ? 9 : w").range.high, std::numeric_limits<double>::infinity());
+  EXPECT_LT(changing_by("w = not w <= 0 ? 0 : w").range.low, 0);
+}
+
 TEST(NestmlSynapse, AVariableThatOnlyHoldsWhatIsPassedOnIsNotTakenForTheWeight) {
   const auto text = [](const std::string& mark, const std::string& type) {
     return "model s:\n state:\n  w real = 1" + mark + "\n  left real = 1\n" +
@@ -95,7 +115,7 @@ TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
       {"w += 1\n  if not (w <= 9):\n   w = 9", 0, 9},
   };
   for (const auto& [change, low, high] : cases) {
-    const WeightRange range = changing_by(change).range;
+    const WeightRange range = changing_by(change).equations->held;
     EXPECT_EQ(std::pair(range.low, range.high), std::pair(low, high)) << change;
   }
 }

@@ -372,3 +372,18 @@ recorder = [{{ name = "meter", model = "multimeter", target = "a", record_from =
     made.add_recorder("meter", "multimeter", "a", record_from=["x"])
     monkeypatch.chdir(tmp_path / "other")
     assert value_in(made, "made") == 2
+
+
+def test_a_saved_model_drops_the_text_of_a_namesake(tmp_path):
+    (tmp_path / "cell.nestml").write_text("model cell:\n state:\n  x real = 2\n")
+    (tmp_path / "stored.toml").write_text("""simulation = { duration_ms = 1 }
+recorder = [{ name = "meter", model = "multimeter", target = "a", record_from = ["x"] }]
+[[population]]
+name = "a"
+size = 1
+model = { file = "cell.nestml", text_of = "cell.nestml", text = "model cell:\\n state:\\n  x real = 1" }
+""")
+    model = spikemux.Model.load(tmp_path / "stored.toml")
+    model.document["population"][0]["model"]["file"] = str(tmp_path / "cell.nestml")
+    run = spikemux.run(model.save(tmp_path / "saved.toml"), tmp_path / "run", workers=1, progress=False)
+    assert run.traces("meter")["x"][0] == 2

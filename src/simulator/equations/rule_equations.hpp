@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "simulator/equations/program.hpp"
+#include "simulator/synapses/learning_rule.hpp"
 
 namespace spikemux::sim {
 
@@ -13,6 +14,8 @@ namespace spikemux::sim {
 struct RuleEquations {
   equations::Program at_target_spike;
   equations::Program at_source_spike;
+  /// Where they hold a learned weight, by bounds of all known forms. CompiledRule::range may be wider.
+  WeightRange held = {};
 };
 
 /// Runs one of them for `size` synapses. The arrays may be read and written up to the next multiple of 8.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 
 namespace spikemux::sim::nestml {
 namespace {
@@ -47,9 +48,81 @@ Node unscaled(const Graph& graph, Node node) {
   return node;
 }
 
+/// Works out a new weight with each of its selections, min() and max() forced either way. That shows a number
+/// from which the old weight has cancelled, as in `w - min(b, w - Wmin)`.
+class ForcedChoices {
+ public:
+  ForcedChoices(const Graph& graph, Node root, Node weight)
+      : graph_(graph), nodes_(graph.reached({&root, 1})), traits_(root + 1), values_(root + 1) {
+    std::vector<bool> reads_weight(root + 1);
+    for (const Node node : nodes_) {
+      const auto [a, b, c] = graph[node].operands;
+      reads_weight[node] = node == weight || reads_weight[a] || reads_weight[b] || reads_weight[c];
+      const bool selects = graph[node].op == Op::select;
+      if (reads_weight[node] && (selects || is_bound(graph[node].op)))
+        choices_.emplace(node, Choice{choices_.size(), !selects || reads_weight[a]});
+    }
+  }
+
+  /// Whether some choice by the weight leads to such a number, which is no end of the range.
+  bool can_cancel(WeightRange range) {
+    if (std::ranges::none_of(choices_, [](const auto& each) { return each.second.is_by_weight; }))
+      return false;
+    if (choices_.size() > most_choices) return true;
+    const double sign = range.low < 0 ? -1 : 1;
+    for (unsigned ways = 0; ways < 1U << choices_.size(); ++ways) {
+      const double value = value_at(ways, sign * 0.37);
+      const auto is_near = [&](double other) {
+        return std::abs(value - other) < 1e-9 * std::abs(value) + 1e-11;
+      };
+      if (traits_.back() == (has_leaf | is_chosen) && !is_near(range.low) && !is_near(range.high) &&
+          is_near(value_at(ways, sign * 29.1)) && is_near(value_at(ways, sign * 2113.7)))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr std::size_t most_choices = 12;
+  static constexpr unsigned has_leaf = 1, is_chosen = 2;
+
+  struct Choice {
+    std::size_t bit;
+    bool is_by_weight;
+  };
+
+  /// The leaves get different multiples of `scale`.
+  double value_at(unsigned ways, double scale) {
+    for (const Node node : nodes_) {
+      const Term& term = graph_[node];
+      const auto [a, b, c] = term.operands;
+      if (const auto choice = choices_.find(node); choice != choices_.end()) {
+        const Node taken = (ways >> choice->second.bit & 1U) != 0 ? b : term.op == Op::select ? c : a;
+        values_[node] = values_[taken];
+        traits_[node] = traits_[taken] | (choice->second.is_by_weight ? is_chosen : 0);
+      } else if (term.op == Op::number) {
+        values_[node] = term.value;
+      } else if (term.op == Op::leaf) {
+        values_[node] = scale * (1 + 1.0 / node);
+        traits_[node] = has_leaf;
+      } else {
+        values_[node] = equations::evaluate(term.op, values_[a], values_[b], values_[c]);
+        traits_[node] = traits_[a] | traits_[b] | traits_[c];
+      }
+    }
+    return values_.back();
+  }
+
+  const Graph& graph_;
+  std::vector<Node> nodes_;
+  std::map<Node, Choice> choices_;
+  std::vector<unsigned> traits_;  ///< By node, as the values.
+  std::vector<double> values_;
+};
+
 }  // namespace
 
-Outcomes outcomes_of(Graph& graph, Node root) {
+Outcomes outcomes_of(Graph& graph, Node root, Negations negations) {
   Outcomes found;
   std::set<Node> seen;
   const auto note_bound = [&](Node node, bool is_ceiling) {
@@ -82,7 +155,8 @@ Outcomes outcomes_of(Graph& graph, Node root) {
   for (const Node node : seen) {  // if w > Wmax: w = Wmax
     if (graph[node].op != Op::select) continue;
     found.selections.insert(node);
-    const auto [condition, then, otherwise] = plain_selection(graph, node);
+    const auto [condition, then, otherwise] =
+        negations == Negations::read ? plain_selection(graph, node) : graph[node].operands;
     const auto [lower, higher, unused] = graph[condition].operands;
     if (graph[condition].op != Op::less && graph[condition].op != Op::less_or_equal) continue;
     if (!seen.contains(lower) || !seen.contains(higher)) continue;
@@ -106,7 +180,8 @@ bool hides_bound(Graph& graph, Node root, Node weight, WeightRange range) {
     return !numbers_chosen(graph, unscaled(graph, node), weight).empty();
   };
   return !is_held && (std::ranges::any_of(outcomes.selections, sets_inner) ||
-                      std::ranges::any_of(outcomes.terms, scales_one));
+                      std::ranges::any_of(outcomes.terms, scales_one) ||
+                      ForcedChoices(graph, root, weight).can_cancel(range));
 }
 
 }  // namespace spikemux::sim::nestml

@@ -16,8 +16,11 @@ struct Outcomes {
   bool has_floor = false, has_ceiling = false;
 };
 
+/// Whether a condition behind `not` can make a bound.
+enum class Negations : bool { ignored, read };
+
 /// The graph has numbers in place of the parameters.
-Outcomes outcomes_of(Graph& graph, Node root);
+Outcomes outcomes_of(Graph& graph, Node root, Negations negations = Negations::read);
 
 /// Whether the new weight `root` may be held at a number that is no end of `range`, in a form that is not
 /// listed.

@@ -264,6 +264,7 @@ Value Interpreter::arithmetic(const Expression& operation, const Value& a, const
 }
 
 Value Interpreter::remainder(Value a, Value b, Place place) {
+  if (!a.type.unit.has_dimension() && a.type.unit != b.type.unit) a = {plain(a, place), {a.type.kind}};
   const Node as_written = b.node;
   findings_.attempt([&] { b.node = converted(b, {Kind::real, a.type.unit}, place); });
   findings_.note_misread(b.node != as_written);

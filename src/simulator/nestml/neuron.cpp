@@ -52,7 +52,7 @@ class Builder {
  public:
   Builder(const Source& source, double step_ms, DefinedNeuron& made)
       : source_(source),
-        model_(parse(source.text, source.name)),
+        model_(with_nested_returns(parse(source.text, source.name))),
         step_ms_(step_ms),
         made_(made),
         defaults_(model_, graph_, findings_, step_ms),

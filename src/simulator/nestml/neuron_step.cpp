@@ -220,7 +220,14 @@ Value NeuronStep::draw(const Expression& call) {
   require_arguments(call, 2);
   const Value offset = interpreter_.value_of(call.operands[0]),
               given = interpreter_.value_of(call.operands[1]);
-  const Type type = {Type::Kind::real, (offset.type.unit.has_dimension() ? offset : given).type.unit};
+  Type type = {Type::Kind::real};  // A ratio such as ms / s beside another unit becomes a plain number.
+  if (offset.type.unit.has_dimension() || offset.type.unit == given.type.unit) {
+    type.unit = offset.type.unit;
+  } else if (given.type.unit.has_dimension() || offset.node == zero) {
+    type.unit = given.type.unit;
+  }
+  Node start = offset.node;
+  interpreter_.findings().attempt([&] { start = interpreter_.converted(offset, type, call.place); });
   const Node scale = interpreter_.converted(given, type, call.place);
   Node deviate = uniform();
   if (call.name == "random_normal") {  // by Box and Muller
@@ -228,7 +235,7 @@ Value NeuronStep::draw(const Expression& call) {
     const Node radius = graph_.apply(Op::sqrt, graph_.multiply(minus_two, graph_.apply(Op::log, deviate)));
     deviate = graph_.multiply(radius, graph_.apply(Op::sin_turns, uniform()));
   }
-  return {graph_.add(offset.node, graph_.multiply(scale, deviate)), type};
+  return {graph_.add(start, graph_.multiply(scale, deviate)), type};
 }
 
 std::string NeuronStep::alias_of(const Declaration& inline_expression, Place place) const {

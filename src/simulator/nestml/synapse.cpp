@@ -37,8 +37,9 @@ std::optional<Trace> as_trace(Graph& graph, const SynapseVariable& variable, Nod
 
 class Rule final : public RuleDefinition {
  public:
-  Rule(std::string file, const Definition& model, SynapseHandlers handlers)
-      : file_(std::move(file)), all_(std::move(handlers)) {
+  Rule(std::string file, const Definition& model, SynapseHandlers handlers,
+       std::unique_ptr<const Rule> as_written = {})
+      : file_(std::move(file)), all_(std::move(handlers)), as_written_(std::move(as_written)) {
     name = model.name;
     content = model.digest;
     parameters = all_.parameters;
@@ -62,7 +63,15 @@ class Rule final : public RuleDefinition {
   }
 
   CompiledRule compile(std::span<const double> values) const override {
-    return within_file(file_, [&] { return Specialized(*this, values).compile(); });
+    return within_file(file_, [&] {
+      CompiledRule made = Specialized(*this, values).compile();
+      const WeightRange plain =
+          Specialized(as_written_ ? *as_written_ : *this, values).range(Negations::ignored);
+      // The layout of stored input follows from `range`, so it must stay without the bounds behind a `not` or
+      // an early return. Only the sign may rest on those.
+      if ((plain.low < 0) == (made.range.low < 0)) made.range = plain;
+      return made;
+    });
   }
 
  private:
@@ -96,8 +105,7 @@ class Rule final : public RuleDefinition {
         if (at_target_without_trace(at_target)[1] != rule_.own_) refuse_unpaired_change();
         made.state.modulator = as_modulator(rule_.all_, *rule_.kept_, *rule_.level_, numbers_);
       }
-      made.range =
-          rule_.level_ ? range_of(made.state.modulator->range) : range_of({at_source[0], at_target[0]});
+      made.range = range(Negations::read);
       const Node weight = rule_.all_.variables[0].leaf;
       made.may_have_other_bound = std::ranges::any_of(std::array{at_source[0], at_target[0]}, [&](Node each) {
         return hides_bound(graph_, each, weight, made.range);
@@ -108,8 +116,17 @@ class Rule final : public RuleDefinition {
                              at_target),
           equations::compile(
               graph_, std::array{weight, rule_.own_, rule_.source_, rule_.second_source_, rule_.target_},
-              at_source)});
+              at_source),
+          made.range});
       return made;
+    }
+
+    WeightRange range(Negations negations) {
+      if (!rule_.level_)
+        return range_of({numbers_.put(rule_.at_source_)[0], numbers_.put(rule_.at_target_)[0]}, negations);
+      const WeightRange held = as_modulator(rule_.all_, rule_.kept_.value(), *rule_.level_, numbers_).range;
+      const Node above = graph_.apply(Op::max, graph_.number(held.low), rule_.all_.variables[0].leaf);
+      return range_of({graph_.apply(Op::min, graph_.number(held.high), above)}, negations);
     }
 
    private:
@@ -170,17 +187,12 @@ class Rule final : public RuleDefinition {
              "a change at each spike of the target is supported only if it fades with a trace of the source");
     }
 
-    WeightRange range_of(WeightRange held) {
-      const Node above = graph_.apply(Op::max, graph_.number(held.low), rule_.all_.variables[0].leaf);
-      return range_of({graph_.apply(Op::min, graph_.number(held.high), above)});
-    }
-
     /// The outermost numbers at which the handlers hold the weight, from below and from above.
-    WeightRange range_of(std::initializer_list<Node> weights) {
+    WeightRange range_of(std::initializer_list<Node> weights, Negations negations) {
       double lowest = infinity, highest = -infinity;
       bool has_floor = false, has_ceiling = false;
       for (const Node weight : weights) {
-        Outcomes outcomes = outcomes_of(graph_, weight);
+        Outcomes outcomes = outcomes_of(graph_, weight, negations);
         has_floor |= outcomes.has_floor;
         has_ceiling |= outcomes.has_ceiling;
         outcomes.terms.merge(outcomes.bounds);
@@ -338,6 +350,7 @@ class Rule final : public RuleDefinition {
 
   std::string file_;
   SynapseHandlers all_;
+  std::unique_ptr<const Rule> as_written_;  ///< Without with_nested_returns(). Null if it has no function.
   Node own_ = zero, source_ = zero, second_source_ = zero, target_ = zero,
        slow_target_ = zero;  ///< The inputs.
   std::vector<Trace> of_source_, of_target_;
@@ -357,12 +370,16 @@ bool is_synapse(const Source& source) {
 
 SynapseDescription define_synapse(const Source& source, double step_ms) {
   return within_file(source.file, [&] {
-    const Definition model = parse(source.text, source.name);
+    const Definition written = parse(source.text, source.name), model = with_nested_returns(written);
     SynapseHandlers handlers = work_out_handlers(model, step_ms);
     SynapseDescription description = handlers.description;
     description.verdict = handlers.findings.verdict(source.file);
     if (const SynapseVariable& weight = handlers.variables[0]; !weight.is_constant() || handlers.drift) {
-      description.rule = std::make_shared<Rule>(source.file, model, std::move(handlers));
+      std::unique_ptr<const Rule> as_written;
+      if (!written.functions.empty())
+        as_written = std::make_unique<Rule>(source.file, written, work_out_handlers(written, step_ms));
+      description.rule =
+          std::make_shared<Rule>(source.file, model, std::move(handlers), std::move(as_written));
     } else if (handlers.emitted != weight.leaf) {
       description.rule = define_release(source.file, model, std::move(handlers), step_ms);
     }

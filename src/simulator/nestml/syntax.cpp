@@ -81,7 +81,6 @@ bool always_returns(const Block& block) {
   });
 }
 
-/// What follows an `if` that returns becomes its `else`, so that both ways to write it give one graph.
 void nest_behind_returns(Block& block, std::size_t depth) {
   for (auto each = block.begin(); each != block.end() && depth < deepest_nesting / 4; ++each) {
     const auto declares = [](const Statement& inner) { return inner.kind == Statement::Kind::declaration; };
@@ -210,7 +209,6 @@ class ModelParser {
     }
     head.read_type(function.result);
     function.body = body_of(head, lines, 0);
-    nest_behind_returns(function.body, 0);
     model_.functions.push_back(std::move(function));
   }
 
@@ -323,6 +321,11 @@ Definition parse(std::string_view text, std::string_view name) {
   Findings findings;
   const std::vector<Line> lines = lines_of(text, findings);
   return ModelParser(paragraphs_of(lines)[position], std::move(findings)).take();
+}
+
+Definition with_nested_returns(Definition model) {
+  for (Function& each : model.functions) nest_behind_returns(each.body, 0);
+  return model;
 }
 
 std::string public_name(std::string_view name) {

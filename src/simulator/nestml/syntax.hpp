@@ -112,6 +112,9 @@ struct Definition {
 
 /// The model of that name, or without a name the only one. Throws Refusal.
 Definition parse(std::string_view text, std::string_view name = {});
+/// In its functions, what follows an `if` that returns becomes its `else`. Both ways to write that then give
+/// one graph.
+Definition with_nested_returns(Definition model);
 /// Of all models in the text.
 std::vector<std::string> model_names(std::string_view text);
 

@@ -1,5 +1,6 @@
 """What a model file says about its neurons in NESTML: their files, arrays, flags and streams."""
 
+import csv
 import json
 import re
 import shutil
@@ -88,6 +89,33 @@ projection = [{ source = "n", target = "n", rule = "all_to_all", synapse_type = 
     lab.call("plan", "model.toml")
     rounds = "synapse_type.own.normalization={ interval = 1, mean = 20 }"
     assert "must know the bounds" in lab.call("plan", "model.toml", "--set", rounds, expect=2).stderr
+
+
+def test_a_normalization_keeps_to_bounds_behind_early_returns(lab):
+    (lab.path / "rule.nestml").write_text(
+        "model rule:\n state:\n  w real = 1\n input:\n  p <- spike\n function held(v real) real:\n"
+        "  if v < 2:\n   return 2\n  if v > 9:\n   return 9\n  return v\n"
+        " onReceive(p):\n  w = held(w + 1)\n  emit_spike(w)\n"
+    )
+    for mean, bound in {1: 2, 20: 9}.items():
+        (lab.path / "model.toml").write_text(f"""
+simulation = {{ duration_ms = 2 }}
+synapse_type = [{{ name = "own", model = "rule.nestml", normalization = {{ interval = 1, mean = {mean} }} }}]
+population = [{{ name = "n", size = 1, model = "iaf_psc_exp" }}]
+projection = [{{ source = "n", target = "n", rule = "all_to_all", weight = 5, synapse_type = "own" }}]
+""")
+        lab.call("run", "model.toml", "--out", f"to_{mean}")
+        (row,) = csv.DictReader(
+            lab.call("weights", f"to_{mean}", "--synapse-type", "own").stdout.splitlines()
+        )
+        assert float(row["weight"]) == bound
+
+
+@pytest.mark.parametrize("name", ["id", "time_ms"])
+def test_a_variable_with_the_name_of_a_column_is_not_recorded(lab, name):
+    (lab.path / "a.nestml").write_text(f"model m:\n state:\n  {name} real = 7\n")
+    write(lab, 'model = "a.nestml"', name)
+    assert "all samples have a column" in lab.call("run", "model.toml", "--out", "run", expect=2).stderr
 
 
 def test_a_branch_sets_and_restarts_an_array_of_initial_values(lab):

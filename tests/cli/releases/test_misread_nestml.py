@@ -1,9 +1,11 @@
 """Runs of release 0.10.0 with models in NESTML that it misread, or that are refused today."""
 
+import re
 import tarfile
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT
+from known_bugs import demand, open_bug
 
 
 @pytest.fixture
@@ -33,6 +35,7 @@ def test_a_text_that_is_refused_today_opens_but_does_not_go_on(runs):
     ("run", "reason"),
     [
         ("remainder", "misread its NESTML text"),
+        ("draw", "misread its NESTML text"),
         ("poisson", "drew nothing"),
         ("noise", "ignored its population's name and stream"),
         ("bounds", "missed the bounds"),
@@ -55,3 +58,20 @@ def test_a_run_with_a_short_array_goes_on_with_the_texts_defaults(runs):
 def test_a_run_that_no_mistake_touches_keeps_its_noise(runs):
     assert DOUBT not in runs.call("resume", "plain", "--duration", 4).stderr
     runs.call("verify", "plain")
+
+
+@pytest.mark.parametrize("run", ["from_zero", "either_sign"])
+def test_a_run_whose_ceiling_was_not_seen_goes_on_exactly(runs, run):
+    runs.call("weights", run, "--synapse-type", "own")
+    runs.call("reference", f"{run}/model/model.toml", "--out", "whole", "--duration", 400)
+    runs.call("resume", run, "--duration", 400)
+    runs.call("compare", run, "whole")
+
+
+@open_bug(2831, "another file in a copy of an earlier release's model runs the old text")
+def test_another_file_in_a_copy_brings_its_own_text(runs):
+    (runs.path / "other.nestml").write_text("model cell:\n state:\n  x real = 7\n")
+    stored = (runs.path / "plain/model/model.toml").read_text()
+    (runs.path / "copy.toml").write_text(re.sub(r"(file = .)cell", r"\1other", stored))
+    done = runs.call("run", "copy.toml", "--out", "edited", expect=None)
+    demand("other.nestml" in done.stderr or samples(runs, "edited") == [7, 7])

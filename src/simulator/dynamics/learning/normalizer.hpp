@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdint>
 
+#include "simulator/equations/rule_equations.hpp"
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
@@ -26,7 +27,8 @@ class Normalizer {
   explicit Normalizer(const SynapseTypeSpec& type)
       : settings_(type.normalization.value()),
         per_unit_(std::ldexp(1.0, -std::ilogb(settings_.goal))),
-        range_(weight_range(type)) {}
+        range_(as_defined(type.model) != nullptr ? as_defined(type.model)->compiled.equations->held
+                                                 : weight_range(type)) {}
 
   /// A weight counts down to 2e-19 of the goal, and up to 1e9 times it.
   void add(double weight, WeightSum& sum) const {

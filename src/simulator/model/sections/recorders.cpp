@@ -98,6 +98,19 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   return recorder;
 }
 
+/// A run that has stored such samples must still open.
+void note_names_of_columns(const Table& table, Model& model) {
+  const auto record_from = table.find("record_from");
+  if (!record_from) return;
+  for (const Field& name : record_from->elements()) {
+    if (name.text() != "id" && name.text() != "time_ms") continue;
+    model.vain_keys.push_back(
+        {name.origin(),
+         fmt::format("all samples have a column {}, so a variable of that name cannot be recorded; rename it",
+                     in_quotes(name.text()))});
+  }
+}
+
 }  // namespace
 
 Names keys_of_recorder(std::string_view model) {
@@ -121,6 +134,7 @@ void read_recorders(const Table& document, ModelDraft& draft) {
   for (const Table& table : document.tables("recorder")) {
     const Recorder& recorder = draft.model.recorders.emplace_back(read_recorder(table, draft));
     names.declare(table.get("name"));
+    note_names_of_columns(table, draft.model);
     const auto [other, is_new] = by_id.emplace(recorder.id, recorder.name);
     if (is_new) continue;
     table.get("name").refuse(
