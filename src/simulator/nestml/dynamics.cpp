@@ -93,8 +93,8 @@ Dynamics::Convolution Dynamics::convolve_function(const Equation& kernel, const 
     if (call.operands[0].name != "t") refuse(call.place, "here this must be delta(t)");
     return {.is_impulse = true};
   }
-  const Value value = interpreter_.value_of_kernel(kernel);
-  const auto sum = as_exponential_sum(graph_, value.node, time_);
+  const Node value = interpreter_.value_of_kernel(kernel);
+  const auto sum = as_exponential_sum(graph_, value, time_);
   if (!sum) {
     refuse(kernel.place,
            "the kernel '{}' is no short sum of terms c * t**k * exp(-t / tau); write it as "

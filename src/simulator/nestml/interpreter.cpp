@@ -178,11 +178,17 @@ Value Interpreter::value_of_inline(const Declaration& declaration) {
   return {node, declaration.type};
 }
 
-Value Interpreter::value_of_kernel(const Equation& kernel) {
+Node Interpreter::value_of_kernel(const Equation& kernel) {
   is_in_equation_ = true;
   const Value value = value_of(kernel.value);
   is_in_equation_ = false;
-  return value;
+  return without_unit(value, kernel.place);
+}
+
+Node Interpreter::without_unit(const Value& value, Place place) {
+  Node node = value.node;
+  findings_.attempt([&] { node = plain(value, place); });
+  return node;
 }
 
 Value Interpreter::value_of_name(const Expression& name) {
@@ -309,12 +315,9 @@ std::vector<Rate> Interpreter::rates_of(const Equation& equation) {
                                            : Expression{Expression::Kind::name, equation.place, name + '\''});
     // NESTML only warns of another dimension, and then takes the number to be per ms.
     const Type per_ms = {Kind::real, variable->second.type.unit.over(milliseconds)};
-    Node& node = rates.emplace_back(Rate{equation.place, name, rate.node}).per_ms;
-    if (rate.type.unit.factor_to(per_ms.unit)) {
-      node = converted(rate, per_ms, equation.place);
-    } else {
-      findings_.attempt([&] { node = plain(rate, equation.place); });
-    }
+    const bool fits = rate.type.unit.factor_to(per_ms.unit).has_value();
+    rates.push_back({equation.place, name,
+                     fits ? converted(rate, per_ms, equation.place) : without_unit(rate, equation.place)});
   }
   is_in_equation_ = false;
   return rates;

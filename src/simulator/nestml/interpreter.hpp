@@ -60,7 +60,9 @@ class Interpreter {
   Value value_of(const Expression& expression);
   Value value_of_inline(const Declaration& declaration);
   /// Of a kernel that is a function of t.
-  Value value_of_kernel(const Equation& kernel);
+  Node value_of_kernel(const Equation& kernel);
+  /// For a place that drops the unit. As plain(), but it objects where that would refuse.
+  Node without_unit(const Value& value, Place place);
   Node converted(const Value& value, const Type& type, Place place);
   Node truth_of(const Expression& expression);
   /// An equation of higher order gives several.

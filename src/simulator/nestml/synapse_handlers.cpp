@@ -254,9 +254,9 @@ class Builder {
     const Node time = graph_.leaf(Level::state);
     interpreter_.globals["t"] = {{time, {Type::Kind::real, milliseconds}}};
     const Equation& equation = kernel->front();
-    const Value value = interpreter_.value_of_kernel(equation);
+    const Node value = interpreter_.value_of_kernel(equation);
     interpreter_.globals.erase("t");
-    const auto sum = as_exponential_sum(graph_, value.node, time);
+    const auto sum = as_exponential_sum(graph_, value, time);
     if (!sum || sum->size() != 1 || sum->begin()->second.size() != 1)
       refuse(equation.place, "only one exponential is supported as a synapse's kernel");
     convolutions_[key] = {made_.variables.size(), of_parameters(sum->begin()->second[0], equation.place)};
@@ -376,7 +376,7 @@ class Builder {
     if (!is_emission(call)) return {};
     if (&call != emission_ || interpreter_.active() != one)
       refuse(call.place, "a synapse must pass on each spike once; conditions for that are not supported");
-    made_.emitted = interpreter_.value_of(call.operands[0]).node;
+    made_.emitted = interpreter_.without_unit(interpreter_.value_of(call.operands[0]), call.place);
     return Value();
   }
 

@@ -118,6 +118,37 @@ def test_a_variable_with_the_name_of_a_column_is_not_recorded(lab, name):
     assert "all samples have a column" in lab.call("run", "model.toml", "--out", "run", expect=2).stderr
 
 
+def test_a_ratio_of_units_keeps_its_factor_in_a_kernel_and_in_a_spike(lab):
+    (lab.path / "model.toml").write_text(
+        """
+simulation = { duration_ms = 6 }
+synapse_type = [{ name = "own", model = "rule.nestml" }]
+population = [{ name = "p", size = 1, model = "parrot_neuron" }, { name = "n", size = 1, model = "a.nestml" }]
+projection = [{ source = "p", target = "n", rule = "all_to_all", weight = 2, synapse_type = "own" }]
+stimulus = [{ model = "spike_generator", target = "p", spike_times = [1] }]
+"""
+        + METER % "x"
+    )
+
+    def sample(out, in_kernel, in_spike):
+        (lab.path / "a.nestml").write_text(
+            "model m:\n state:\n  x real = 0\n equations:\n"
+            f"  kernel K = (t / {in_kernel}) * exp(-t / (2 ms))\n"
+            "  inline c real = convolve(K, spikes)\n input:\n  spikes <- spike\n update:\n  x = c\n"
+        )
+        (lab.path / "rule.nestml").write_text(
+            "model rule:\n parameters:\n  T ms = 500 ms\n state:\n  w real = 1\n input:\n  p <- spike\n"
+            f" onReceive(p):\n  emit_spike(w * T / {in_spike})\n"
+        )
+        lab.call("run", "model.toml", "--out", out)
+        return last_sample(lab, out)
+
+    right = sample("plain", "ms / 1000", "ms / 1000")
+    assert right > 0
+    assert sample("kernel", "s", "ms / 1000") == pytest.approx(right)
+    assert sample("spike", "ms / 1000", "s") == pytest.approx(right)
+
+
 def test_a_branch_sets_and_restarts_an_array_of_initial_values(lab):
     write(lab, 'model = "gif_psc_exp", params = { sfa = [4, 1], tau_sfa = [10, 20] }', "E_sfa", 10)
     lab.call("run", "model.toml", "--out", "run")
