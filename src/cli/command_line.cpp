@@ -244,6 +244,7 @@ class CommandLine {
     add_out(answers);
     add_options(answers, {"timeout"});
     answers.add_option("--slice", request_.slice_steps)->required();
+    answers.add_flag(launch::accept_earlier_flag, request_.accepts_earlier_results);
     answers.add_option("--to", arguments_.descriptor)->required();
 
     const Command join = [](const Arguments& given) { return launch::join_crew(given.request, given.crew); };

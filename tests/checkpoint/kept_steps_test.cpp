@@ -130,6 +130,20 @@ TEST_P(KeptSteps, AreNamedAsLackingCopiesUntilTheDiskTakesThose) {
   EXPECT_THAT(listed(), ElementsAre(60));
 }
 
+// Bug 2762.
+TEST_P(KeptSteps, LeaveTheRoomForTheNextSaves) {
+  keep(2, 1);
+  const Path copies = kept_folder(folder(), 60) / "checkpoints/copies";
+  std::uint64_t lacking = 0;
+  for (const auto& state : fs::directory_iterator(copies))
+    lacking = std::max(lacking, disk.used_bytes(state));
+  fs::remove_all(copies);
+  disk.room = 2 * lacking;  // enough for each copy, and as much again
+  EXPECT_THAT(finish(2, 1, end).notices, HasSubstr("the kept step 60 lacks copies"));
+  disk.room = 1000 * lacking;
+  EXPECT_EQ(finish(2, 1, end).notices, "");
+}
+
 TEST_P(KeptSteps, AreIncompleteWhileTheirFilesCannotBeReadAndLoseNone) {
   keep(2, 2);
   disk.is_broken = [](const Path& path) {

@@ -193,6 +193,17 @@ def test_a_sweep_of_release_0_10_0_goes_on(good, tmp_path):
     assert first_step(tmp_path / "kept/run-2") >= 1000
 
 
+def test_a_doubtful_run_goes_on_by_the_option_that_its_refusal_names(tmp_path):
+    stored = Path(__file__).parents[1] / "data/consent-0.10.0"
+    shutil.copytree(stored / "kept", tmp_path / "kept")
+    text = (stored / "script.py").read_text()
+    refused = job(text, tmp_path)
+    assert refused.returncode == 2 and "--accept-earlier-results" in refused.stderr
+    accepted = job(text, tmp_path, {}, "--accept-earlier-results")
+    assert (accepted.returncode, accepted.stdout) == (0, undisturbed(text, tmp_path)), accepted.stderr
+    assert os.listdir(tmp_path / "kept") == ["run-1"]
+
+
 def test_a_longer_tau_plus_begins_a_folder_without_the_earlier_reads(tmp_path):
     """As in release 0.10.0, whose folders would otherwise lack their answers."""
     longer = 'nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 40.0})'

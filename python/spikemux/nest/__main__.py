@@ -79,6 +79,7 @@ def parse_arguments() -> tuple[Options, list[str]]:
     for name in RUN_OPTIONS:
         layout.add_argument(f"--{name}", metavar="VALUE")
     layout.add_argument("--accept-lost-steps", action="store_true")
+    layout.add_argument("--accept-earlier-results", action="store_true")
     parser.add_argument("command", nargs=argparse.REMAINDER, help=argparse.SUPPRESS)
     given = vars(parser.parse_args())
     command = given.pop("command")

@@ -445,6 +445,7 @@ class LiveRun:
 
     def _recollect(self) -> Recollection:
         options = {"slice": self._slice_steps, "timeout": self._options.run_options.get("timeout")}
+        options["accept_earlier_results"] = "accept_earlier_results" in self._options.consent
         with refusals_at_script_lines(self._model_file):
             return Recollection(self._folder, self._model_file, options)
 
@@ -464,8 +465,9 @@ class LiveRun:
             )
             options, resumes = options | layout, resumes or is_held
         if resumes:
-            accepts_loss = self._accepts_loss or self._options.accepts_lost_steps
-            options = BARE_LAYOUT | options | {"accept_lost_steps": accepts_loss}
+            options = (
+                BARE_LAYOUT | options | {"accept_lost_steps": self._accepts_loss} | self._options.consent
+            )
         if place.get("asked_entries"):
             self._parting_edit.take_over(self._folder)
         if place.get("asked_entries") or not resumes:

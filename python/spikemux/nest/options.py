@@ -37,8 +37,15 @@ class Options:
         self.wiring = wiring  # As in a model file.
         given = run_options or {}  # The keywords of `spikemux.run`.
         self.has_several_machines = not write_model and "," in (given.get("hosts") or "")
-        self.accepts_lost_steps = bool(given.get("accept_lost_steps"))  # Of the runs that it goes on with.
-        unused = ("accept_lost_steps", *(() if self.has_several_machines else FOR_SEVERAL_MACHINES))
+        # For the runs that it goes on with.
+        self.consent = {
+            key: True for key in ("accept_lost_steps", "accept_earlier_results") if given.get(key)
+        }
+        unused = (
+            "accept_lost_steps",
+            "accept_earlier_results",
+            *(() if self.has_several_machines else FOR_SEVERAL_MACHINES),
+        )
         self.run_options = {key: value for key, value in given.items() if key not in unused}
         self.crew: Crew | None = None  # On the first of several machines.
         self.may_simulate = True

@@ -11,6 +11,7 @@
 #include "checkpoint/files/kept_notes.hpp"
 #include "checkpoint/files/lenient_disk.hpp"
 #include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/fallback_mending.hpp"
 #include "checkpoint/recovery/missing_copies.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/keeping.hpp"
@@ -52,9 +53,9 @@ class KeptStep final : private RunObserver {
   }
 
   /// False if any still lacks a copy.
-  bool add_copies(Version& version) const {
+  bool add_copies(Version& version, std::uint64_t reserved) const {
     bool has_all = true;
-    for (SurveyedState& state : version) has_all = add_copies(state) && has_all;
+    for (SurveyedState& state : version) has_all = add_copies(state, reserved) && has_all;
     return has_all;
   }
 
@@ -129,13 +130,13 @@ class KeptStep final : private RunObserver {
     return {};
   }
 
-  bool add_copies(SurveyedState& state) const {
+  bool add_copies(SurveyedState& state, std::uint64_t reserved) const {
     auto& [link, is_link, parts] = state;
     if (is_link ? parts.is_twice_and_apart : parts.has_all_copies) return true;
-    if (kept_.sites.count() == 1) return add_copies_on_one_site(link, parts);
+    if (kept_.sites.count() == 1) return add_copies_on_one_site(link, parts, reserved);
     const CopyLayout& usual = is_link ? kept_.ring.layout_for(link) : kept_.ring.layout_for(parts.chain);
     const std::optional<MissingCopies> plan = plan_missing_copies(kept_, parts, usual);
-    if (!plan || !have_room(kept_, parts, plan->transfers)) return false;
+    if (!plan || !have_room(kept_, parts, plan->transfers, reserved)) return false;
     if (!offer_parts(kept_, link, parts, plan->transfers).empty()) return false;
     // Otherwise each change of the list would add to the room that it takes.
     if (!holds_anywhere(kept_.communicator, Channel::main, disk_.has_refused()))
@@ -143,10 +144,10 @@ class KeptStep final : private RunObserver {
     return true;
   }
 
-  bool add_copies_on_one_site(const Link& link, const PartSurvey& parts) const {
+  bool add_copies_on_one_site(const Link& link, const PartSurvey& parts, std::uint64_t reserved) const {
     std::vector<Transfer> transfers;
     for (const auto [part, supplier] : parts.lone) transfers.push_back({part, supplier, supplier});
-    if (!have_room(kept_, parts, transfers)) return false;
+    if (!have_room(kept_, parts, transfers, reserved)) return false;
     bool has_failed = false;
     for (const auto [part, supplier] : parts.lone) try {
         if (supplier == kept_.rank()) keep_anchor_twice(kept_, link.id, part, link.kind());
@@ -232,7 +233,8 @@ class KeptMending {
       return false;
     }
     list_on_this_disk(step);
-    const bool has_copies = kept.add_copies(version);
+    if (!reserved_) reserved_ = room_for_saves(newest);
+    const bool has_copies = kept.add_copies(version, *reserved_);
     const std::string refusal = any_text_of_all(context_.communicator, disk_.take_refusal());
     if (has_copies && refusal.empty()) {
       kept.remove_all_but(version);
@@ -246,6 +248,20 @@ class KeptMending {
   }
 
  private:
+  /// What the run's next saves need on this disk: two more of its largest state, and one for the record's
+  /// growth. A kept step's copy must not stop the run.
+  std::uint64_t room_for_saves(const std::optional<SavedCheckpoint>& newest) {
+    if (!newest || !context_.leads()) return 0;
+    std::uint64_t largest = 0;
+    for (const Link& state : states_of(*newest)) {
+      std::uint64_t bytes = 0;
+      for (const Path& states : states_and_copies_in(context_.folder, state.kind()))
+        bytes += context_.disk.used_bytes(states / state.id.name());
+      largest = std::max(largest, bytes);
+    }
+    return 3 * largest;
+  }
+
   const Context& lenient_context(Path folder) {
     if (!lenient_) {
       lenient_.emplace(Context{context_.communicator,
@@ -313,6 +329,7 @@ class KeptMending {
   RunObserver& observer_;
   LenientDisk disk_;
   std::optional<Context> lenient_;  // on `disk_`, and in the folder of the step at hand
+  std::optional<std::uint64_t> reserved_;
   std::optional<KeptNotes> notes_;  // a leader's
 };
 

@@ -67,14 +67,16 @@ bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurv
   return offer_parts(context, {id}, parts, std::move(plan->transfers)).empty();
 }
 
-bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers) {
+bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers,
+               std::uint64_t reserved) {
   std::vector<std::uint64_t> bytes(context.sites.count());
   for (const auto [part, from, to] : transfers) {
     if (from == context.rank()) bytes[context.sites.of(to)] += supplied_bytes(context.disk, parts, part);
   }
   bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::sum);
+  const std::uint64_t own = bytes[context.site()];
   const bool is_short =
-      context.leads() && context.disk.free_bytes(context.folder) < 2 * bytes[context.site()];
+      context.leads() && own > 0 && context.disk.free_bytes(context.folder) < own + std::max(own, reserved);
   return !holds_anywhere(context.communicator, Channel::main, is_short);
 }
 

@@ -14,8 +14,12 @@ bool may_have_cut_counts(const StoredText& text, const launch::Manifest& manifes
   if (sim::spikes_give_input(model) && !manifest.origin && !manifest.has_changes()) return false;  // no sums
   const double limit = sim::InputGrid(model, sim::InputGrid::Extent::plain).limit();
   return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
-    return population_of(model, each.targets.first).model->counts_spikes &&
-           limit <= std::max<double>(SumGrid::large_weights, each.sources.size);
+    const auto is_reached = [&](const sim::Population& target) {  // A script may have connected it later.
+      return target.model->counts_spikes &&
+             (manifest.has_changes() || overlap(target.neurons, each.targets) > 0);
+    };
+    return limit <= std::max<double>(SumGrid::large_weights, each.sources.size) &&
+           std::ranges::any_of(model.populations, is_reached);
   });
 }
 

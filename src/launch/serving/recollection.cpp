@@ -63,7 +63,7 @@ void await_end(const Request& request) {
   }
 }
 
-Manifest usable_manifest(const Path& folder) {
+Manifest usable_manifest(const Path& folder, bool accepts_earlier_results) {
   const std::optional<Manifest> stored = read_manifest(folder);
   const auto refuse = [&](std::string_view why) {
     throw InputError(fmt::format("{} already holds a run{}; choose another --out", folder.string(), why));
@@ -71,7 +71,7 @@ Manifest usable_manifest(const Path& folder) {
   if (!stored || !stored->has_changes() || stored->reference) refuse("");
   if (stored->script_end) refuse(", which `spikemux resume` has taken on without its script");
   Manifest judged = conversion::judged(folder, stored.value());
-  refuse_earlier_results(folder, judged);
+  if (!accepts_earlier_results) refuse_earlier_results(folder, judged);
   return judged;
 }
 
@@ -147,7 +147,7 @@ void recollect(const Request& request, int output) {
   await_end(request);
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
   const Step reached = std::max(stored.saved, stored.recorded);
-  const Manifest held = usable_manifest(folder);
+  const Manifest held = usable_manifest(folder, request.accepts_earlier_results);
   const Manifest wanted{.model = model.digest,
                         .names = sim::names_digest(*request.model_file, {}),
                         .slice_steps = request.slice_steps};

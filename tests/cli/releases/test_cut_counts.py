@@ -22,5 +22,9 @@ def test_a_run_with_small_weights_can_be_read_and_goes_on_only_when_accepted(lab
     lab.call("compare", "small", "reference")
 
 
+def test_it_is_named_too_if_the_parrots_are_not_the_first_targets(lab):
+    assert REASON in lab.call("resume", "mixed", *LONGER, expect=2).stderr
+
+
 def test_a_run_with_usual_weights_goes_on_unasked(lab):
     assert DOUBT not in lab.call("resume", "usual", *LONGER).stderr

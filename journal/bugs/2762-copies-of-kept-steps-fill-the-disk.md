@@ -1,0 +1,11 @@
+# Bug 2762: new copies of kept steps filled the disks, and the run could not save again
+
+**Found** by a model that tested the fix of [bug 2553](2553-two-mended-losses-cost-a-kept-step.md), which caused it. No release had it.
+
+**How it showed.** After an eviction on disks that were 74% full, the run exited with status 3 at its next save.
+
+**Cause.** Each copy only had to leave as much room as it took, step after step.
+
+**Fix.** It must also leave three times the room of the run's largest state on that disk. Otherwise the step is named as lacking copies.
+
+**Test.** `KeptSteps.LeaveTheRoomForTheNextSaves`.
