@@ -10,17 +10,17 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 140 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 141 |
 | [Disk space](#disk-space) | 3 | 34 |
-| [Earlier releases](#earlier-releases) | 0 | 57 |
+| [Earlier releases](#earlier-releases) | 0 | 60 |
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
-| [Models and their simulation](#models-and-their-simulation) | 1 | 91 |
-| [PyNEST scripts](#pynest-scripts) | 4 | 292 |
+| [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
+| [PyNEST scripts](#pynest-scripts) | 5 | 294 |
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 140 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 4 | 123 |
+| [Starting and failing machines](#starting-and-failing-machines) | 4 | 124 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 1 | 9 |
 | [The library](#the-library) | 0 | 47 |
@@ -270,6 +270,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2676](2676-gather-leaves-the-only-intact-model.md) `gather` leaves the only intact model behind
 - [2683](2683-gather-of-a-live-folder-spoils-a-backup.md) `gather` from a live folder spoils a good backup
 - [2694](2694-two-lost-disks-during-a-refill.md) two lost disks during a refill cost all saved steps
+- [2762](2762-copies-of-kept-steps-fill-the-disk.md) new copies of kept steps filled the disks, and the run could not save again
 
 ## Disk space
 
@@ -370,6 +371,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [2678](2678-a-chain-of-old-branches-doubles-the-wait.md) each link in a chain of old branches doubled the time of every command
 - [2682](2682-a-moved-project-loses-a-doubt.md) a project under another path lost a branch's doubt for good
 - [2686](2686-gather-drops-the-verdict-on-an-old-run.md) `gather` drops the verdict on an old run
+- [2696](2696-parrots-among-other-targets-raise-no-doubt.md) an old run that had lost spikes to parrots counted as safe
+- [2825](2825-a-newly-seen-bound-misread-stored-input.md) a newly seen bound misread a stored run's pending input
+- [2826](2826-a-newly-seen-bound-locked-a-stored-run.md) a newly seen bound locked a stored run
 
 ## Edge files
 
@@ -455,6 +459,7 @@ Older files say *host* both for a machine and for an application of the library.
 ## Models and their simulation
 
 - [2824](2824-a-variable-beyond-its-bound-gets-a-steps-spikes-as-one.md) **Open:** a variable that is beyond its bound gets a step's spikes as one
+- [2831](2831-another-file-in-an-old-copy-runs-the-old-text.md) **Open:** another file in a copy of an earlier release's model runs the old text
 - [1](1-copies-of-an-unused-type.md) copies of an unused `tsodyks2_synapse` type delivered wrong weights
 - [60](60-conductances-near-the-threshold.md) `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 - [61](61-round-plastic-jumps.md) onto `iaf_psc_delta`, a plastic synapse with a round weight delivered only float32
@@ -546,6 +551,12 @@ Older files say *host* both for a machine and for an application of the library.
 - [2821](2821-a-variable-named-id-or-times-replaced-a.md) a variable named id or times replaced a column of a script's events
 - [2822](2822-neurons-shared-a-coefficient-that-differed-in-the.md) neurons shared a coefficient that differed in the sign of 0
 - [2823](2823-a-module-in-the-working-folder-hid-an.md) a module in the working folder hid an installed one
+- [2827](2827-a-remainder-of-a-ratio-of-units-was-too-short.md) a remainder of a ratio of units was too short
+- [2828](2828-a-draws-mean-was-scaled-by-a-ratio-of-units.md) a draw's mean was scaled by a ratio of units
+- [2829](2829-a-normalization-passed-a-bound-on-the-step.md) a normalization passed a bound on the step
+- [2830](2830-a-saved-model-ran-the-old-text-of-a-namesake.md) a saved model ran the old text of a namesake
+- [2832](2832-a-recorded-variable-had-the-name-of-a-column.md) a recorded variable had the name of a column
+- [2833](2833-a-ratio-of-units-lost-its-factor-in-a-kernel.md) a ratio of units lost its factor in a kernel or a spike
 
 ## PyNEST scripts
 
@@ -553,6 +564,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2595](2595-a-copy-of-a-status-lacks-keys.md) **Open:** a loop over a status lacks keys without a word
 - [2621](2621-a-scripts-recovery-grows-with-its-age.md) **Open:** a script's recovery grows with its age
 - [2800](2800-a-reward-within-a-sources-slice.md) **Open:** a reward in the slice of a source's spike acts a little later than in NEST
+- [2801](2801-a-pairing-that-nest-forgets.md) **Open:** a dopamine pairing counts twice where NEST has forgotten the spike
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -843,8 +855,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [2689](2689-lists-of-synapse-parameters-piled-up.md) each new list of synapse parameters stayed in memory
 - [2690](2690-a-loop-of-steps-was-quadratic.md) a loop of new steps took quadratic room and time
 - [2691](2691-a-lesion-barred-the-kernels-status.md) a lesion of a large rule barred the kernel's status
+- [2697](2697-a-script-cannot-accept-earlier-results.md) a script could not give the option that its refusal named
 - [2740](2740-a-script-cannot-accept-lost-steps.md) a script was told to add an option that it lacked
 - [2741](2741-a-later-job-on-too-few-machines.md) a later job without the machines that hold the state began at step 0
+- [2802](2802-rules-that-fitted-were-listed.md) a script with 2,049 `Connect`s of their own parameters began a hundred times as slowly
 
 ## Reading results
 
@@ -1258,6 +1272,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2671](2671-a-stop-while-half-rebuild.md) Ctrl-C in an eviction of half of the machines stops only one machine
 - [2693](2693-own-copies-fill-the-queue.md) a run's own copies make a stop give up its save
 - [2701](2701-no-start-on-narrow-links.md) a run does not start on narrow links
+- [2702](2702-a-foreign-queue-stops-the-saving.md) another program's queue on a link all but stopped the saving
 - [2760](2760-a-short-pause-can-still-delay-the-naming.md) a short pause of all can still put the naming off beyond 2 s
 
 ## The Python package

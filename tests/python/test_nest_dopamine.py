@@ -113,6 +113,19 @@ def test_a_reward_just_after_a_sources_spike_gives_nests_weight():
     demand(weight == pytest.approx(30.1794873, abs=1e-6), weight)
 
 
+@open_bug(2801, "NEST forgets a target's spike before it pairs it a second time")
+def test_a_fast_target_gives_nests_weight():
+    source, target = parrot([9.0, 19.3]), parrot([18.6, 22.0, 26.0])
+    nest.Connect(parrot([49.0]), transmitter := nest.Create(TRANSMITTER, params={"deliver_interval": 7}))
+    nest.CopyModel(
+        "stdp_dopamine_synapse", "rewarded", {TRANSMITTER: transmitter, "A_plus": 0.01, "A_minus": 0.0}
+    )
+    nest.Connect(source, target, syn_spec={"synapse_model": "rewarded", "weight": 50.0, "receptor_type": 1})
+    nest.Simulate(700.0)
+    weight = nest.GetConnections(synapse_model="rewarded").weight
+    demand(weight == pytest.approx(50.0238836, abs=1e-5), weight)
+
+
 @pytest.mark.parametrize(("old", "new"), [(200.0, 0.5), (0.5, 200.0)])
 @pytest.mark.parametrize("key", ["tau_c", "tau_n"])
 def test_a_new_time_constant_is_refused_if_one_is_shorter_than_a_slice(key, old, new):

@@ -27,6 +27,21 @@ def test_connects_with_parameters_of_their_own_meet_no_limit(monkeypatch, rule):
     assert simulated() == expected
 
 
+def test_rules_whose_sets_fit_are_not_listed(monkeypatch):
+    """Listing starts the program for each random rule."""
+    start()
+    cells = nest.Create("iaf_psc_exp", 12)
+    for U in np.linspace(0.1, 0.9, 60).tolist():
+        synapse = {"synapse_model": "tsodyks2_synapse", "U": U}
+        nest.Connect(cells, cells, {"rule": "fixed_indegree", "indegree": 3}, synapse)
+    for module in (small_rules, wiring):
+        monkeypatch.setattr(module, "MOST_PARAMETER_SETS", 70)
+    listed, to_list = [], listing.Listing.listed
+    monkeypatch.setattr(listing.Listing, "listed", lambda *link: listed.append(link) or to_list(*link))
+    nest.Simulate(1.0)
+    assert not listed
+
+
 def test_later_values_of_synapses_replace_earlier_ones(tmp_path, monkeypatch):
     def simulated(out):
         start(out)

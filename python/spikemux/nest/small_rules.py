@@ -17,13 +17,14 @@ from .rewiring import MOST_LISTED_IN_AN_EDIT
 
 def list_rules_of_many_sets(links: list[Link], listing: Listing) -> None:
     """Of links that the program does not have yet. Their connections stay the same."""
-    rules = [
-        link
-        for link in links
-        if link.rule is not None and any(may_be_individual(link.rules, key) for key in own_keys(link.rules))
+    varying = [
+        link for link in links if any(may_be_individual(link.rules, key) for key in own_keys(link.rules))
     ]
+    rules = [link for link in varying if link.rule is not None]
     sets = {(link.synapse, *map(link.values.get, own_keys(link.rules))) for link in rules}
-    if len(sets) <= MOST_PARAMETER_SETS // 2:  # The other half is for lists.
+    # Lists may take half of all sets, and other synapse models a few.
+    reserved = MOST_PARAMETER_SETS // (2 if len(rules) < len(varying) else 64)
+    if len(sets) + reserved <= MOST_PARAMETER_SETS:
         return
     room = float(MOST_LISTED)
     for link in sorted(rules, key=lambda link: link.expected):
