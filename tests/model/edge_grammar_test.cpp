@@ -438,20 +438,20 @@ TEST_F(EdgeGrammar, SaysWhereToPutARemarkThatStandsInPlaceOfTheUnits) {
 }
 
 TEST_F(EdgeGrammar, CountsTheUnitsOfAnyRemarkOnWeightsOrDelays) {
-  const std::string row = "1,2,1,1\n";
+  const std::string row = "1,2,1,1\n", table = header + row;
   for (const std::string remark :
        {"# weight in nA, delay in ms\n", "% all delays are given in s\n", "# units: nA, ms\n",
         "# weights [mS]\n", "# delay_us\n", "# weights in nanoamperes\n", "# delays in seconds\n",
         "# Delays are in Microseconds\n", "# delays in timesteps\n", "# units: SI\n", "# delays in 's'\n"}) {
-    EXPECT_THAT(read(remark + header + row), HasSubstr("may be a unit")) << remark;
-    EXPECT_THAT(read(header + row + remark + row), HasSubstr("may be a unit")) << remark;
+    EXPECT_THAT(read(remark + table), HasSubstr("may be a unit")) << remark;
+    EXPECT_THAT(read(std::string(table).append(remark).append(row)), HasSubstr("may be a unit")) << remark;
   }
   EXPECT_THAT(read("# weights in nS\n" + header + row), HasSubstr("nS"));  // Its target takes currents.
   for (const std::string remark :
        {"# weight in pA, delay in ms\n", "# weights were drawn anew\n", "# from the community\n",
         "# Bob's weights\n", "# weights after 10 s of learning\n", "# the community's connectome\n",
         "# weights of the second run\n", "# weights in picoamperes, delays in milliseconds\n"})
-    EXPECT_EQ(read(remark + header + row), "1>2 1 10;") << remark;
+    EXPECT_EQ(read(remark + table), "1>2 1 10;") << remark;
 }
 
 TEST_F(EdgeGrammar, TakesAParameterThatAgreesHoweverItsTitleIsSpelt) {
