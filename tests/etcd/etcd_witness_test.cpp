@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 
 #include "etcd/etcd_cluster.hpp"
 #include "launch/witness/open_witness.hpp"
@@ -43,6 +44,22 @@ void expect_refusal(const std::string& address, const std::string& reason, bool 
       EXPECT_THAT(away.what(), Not(HasSubstr("open:sesame")));
     }
   });
+}
+
+/// Drops all that arrives on this process's open connections to that host. Returns their number.
+int silence_connections_to(const std::string& host) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  int count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) != 0) continue;
+    if (peer.sin_family != AF_INET || host != fmt::format("127.0.0.1:{}", ntohs(peer.sin_port))) continue;
+    if (setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0) ++count;
+  }
+  return count;
 }
 
 class Etcd : public testing::Test {
@@ -203,6 +220,17 @@ TEST_F(Etcd, ChecksCertificates) {
   expect_refusal(cluster.address(), "certificate");
   setenv("ETCDCTL_CACERT", cluster.file("missing.pem").c_str(), 1);
   expect_refusal(cluster.address(), "missing.pem");
+}
+
+TEST_F(Etcd, GivesUpAConnectionThatHasGoneSilent) {
+  const EtcdCluster cluster(1, true);
+  use_certificate(cluster);
+  EtcdAccess access = etcd_access_from_environment();
+  access.grpc.timeout = std::chrono::seconds(1);
+  const auto witness = open_etcd_witness(EtcdAddress(cluster.address()), 1, access);
+  const std::string version = swap(*witness, {}, 1);
+  ASSERT_EQ(silence_connections_to(cluster.host(0)), 1);
+  swap(*witness, version, 2);
 }
 
 TEST_F(Etcd, LogsInWithAPassword) {

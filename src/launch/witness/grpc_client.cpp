@@ -40,6 +40,7 @@ class Curl {
 #define SPIKEMUX_CURL_FUNCTION(name) decltype(&curl_##name) name = find<decltype(curl_##name)>("curl_" #name)
   SPIKEMUX_CURL_FUNCTION(global_init);
   SPIKEMUX_CURL_FUNCTION(easy_init);
+  SPIKEMUX_CURL_FUNCTION(easy_duphandle);
   SPIKEMUX_CURL_FUNCTION(easy_setopt);
   SPIKEMUX_CURL_FUNCTION(easy_perform);
   SPIKEMUX_CURL_FUNCTION(easy_getinfo);
@@ -135,6 +136,8 @@ Protobuf GrpcClient::call(const std::string& url, const Protobuf& request, const
   state_->set(CURLOPT_WRITEDATA, &body);
   if (const CURLcode code = curl.easy_perform(state_->handle.get()); code != CURLE_OK) {
     const std::string reason = state_->error[0] != 0 ? state_->error.data() : curl.easy_strerror(code);
+    // A timeout closes only its HTTP/2 stream. A copy of the handle has the options, but not the connection.
+    if (CURL* fresh = curl.easy_duphandle(state_->handle.get())) state_->handle.reset(fresh);
     throw GrpcFailure(reason, GrpcFailure::none, tells_of_certificate(code, reason));
   }
   const std::optional<std::string> status = header_in(head, "grpc-status");
