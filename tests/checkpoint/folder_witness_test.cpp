@@ -84,6 +84,18 @@ TEST_F(FolderWitness, PassesOverABackupThatWasCopiedIntoIt) {
   EXPECT_EQ(witness_->read().value().content, number(2));
 }
 
+TEST_F(FolderWitness, PassesOverABackupOfARecordThatItHasReplaced) {
+  const Scratch backup;
+  std::optional<std::string> version;
+  for (int swaps = 0; swaps < 5; ++swaps) version = witness_->swap(version, number(1));
+  copy(record_, backup.path(), std::filesystem::copy_options::recursive);
+  remove_all(record_);
+  version = witness_->swap({}, number(2));
+  copy(backup.path(), record_, std::filesystem::copy_options::recursive);
+  EXPECT_EQ(witness_->read().value().content, number(2));
+  EXPECT_TRUE(witness_->swap(version, number(3)));
+}
+
 /// Adds 1 to the record, that many times.
 void count_up(Witness& witness, int times) {
   while (times > 0) {

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <chrono>
 #include <random>
 #include <system_error>
 
@@ -24,10 +25,16 @@ constexpr std::size_t count_digits = 16;
 constexpr std::size_t random_digits = 32;
 constexpr const char* keep = "keep";
 
-/// A version is the number of swaps so far, and random digits. So names sort by age.
+/// A version is a count that each swap raises, and random digits. So names sort by age.
 std::string make_version(std::uint64_t count) {
   std::random_device device;
   return fmt::format("{:016x}-{:08x}{:08x}{:08x}{:08x}", count, device(), device(), device(), device());
+}
+
+/// Above every count of a record that was lost here, whose backup may yet be copied into the new one.
+std::uint64_t first_count() {
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<std::int64_t>(now.count(), 1);
 }
 
 /// 0 for a name that is no version.
@@ -165,7 +172,7 @@ class FolderWitness final : public Witness {
   }
 
   std::optional<std::string> create(ByteView content) {
-    const std::string version = make_version(1);
+    const std::string version = make_version(first_count());
     const Path draft = folder_ / (draft_prefix_ + version);
     if (folder_.filename().native().starts_with(pointer_folder_prefix)) {
       if (const int error = calls_->make_folder(folder_); error != EEXIST) require(error, "create", folder_);
