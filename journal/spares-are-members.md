@@ -9,7 +9,7 @@ In 0.10.0 a waiting spare stopped halfway through its start. Its folder had a `r
 As soon as a machine hears that the run goes on without it, it does what a member does with the terms: it fetches the model, checks its command, and stores the options and its place in the list. `Session::get_ready` serves both.
 Its folder is then that of a member whose disk is empty or old, which every reader already knows. When it joins, it does the same again with the terms of that time.
 
-In a folder that it shares with working machines, it writes only its own file. Nobody waits for it, so it could otherwise remove the report of a run that has just finished.
+In a folder where it has ever seen another machine, it writes only its own file. Nobody waits for it, so it could otherwise remove the report of a run that has just finished.
 
 This costs a spare one more load of the model, and the first machine one copy of the model for each spare that came with a `resume`.
 

@@ -9,9 +9,10 @@ the key depended on the first command's flags, on the origin's step and on any m
 
 **Each start that claims a record leaves a pointer to it. A start whose disks name no witness goes on only after it has looked for one everywhere, and a look that fails refuses it.**
 
-- The pointer's key depends on the user, the model's digest and the absolute path of the run's folder.
+- The pointer's key depends on all that the run's first command fixes: the user, the model, the absolute path of the run's folder, a branch's origin, and its `--from-step` if it has one (bug 2785).
 - It is written after the claim and before any save: at the witness, which must work, and beside the secret and in the home folder, which may fail.
 - It holds the run's id and the epoch that wrote it. Disks follow a pointer of their own run if it is newer than the name that they hold. Empty disks follow any, unless the command is a plain `run`, which asks for a new run and rewrites the pointer.
+- A pointer names only the last run of its path. So empty disks also look under their command's own key, and the record that has saved further counts (bug 2784).
 
 A pointer is a record that has moved from the first, so it needed no new format or store. It lies in `PLACE/.spikemux-user-UID`, which is also a valid prefix in etcd.
 

@@ -46,14 +46,22 @@ void Custody::inquire(const Inquiry& inquiry) {
   const std::string given = normal_address(options_.witness.address);
   if (first_key_ == 0) first_key_ = options_.witness.key;
   if (first_key_ == 0) first_key_ = options_.id != 0 ? options_.id : new_key();
-  WitnessName name =
-      follow_pointer(given, inquiry, patience).value_or(inquiry.stored.value_or(WitnessName{"", first_key_}));
-  int moves = 0;
-  for (found_ = search(name, given, inquiry, patience); found_.seen.record && !found_.seen.speaks();) {
-    name = found_.seen.record->moved_to.value();
-    if (++moves > most_moves)
-      throw InputError(fmt::format("the records in {} lead in a circle", name.address));
-    found_ = search(name, given, inquiry, patience);
+  const WitnessName by_key{"", first_key_};
+  const std::optional<WitnessRecord> pointer = find_pointer(given, inquiry, patience);
+  WitnessName name = pointer ? pointer->moved_to.value() : inquiry.stored.value_or(by_key);
+  found_ = trace(name, given, inquiry, patience);
+  // A pointer names only the last run of its path, which must not hide this command's own.
+  if (pointer && pointer->claim != options_.id) {
+    WitnessName own_name = by_key;
+    Source own = trace(own_name, given, inquiry, patience);
+    const auto progress = [](const Source& source) -> std::uint64_t {
+      return source.seen.speaks() ? source.seen.record->saved.step : 0;
+    };
+    const bool is_further = record() != nullptr ? progress(own) >= progress(found_) : progress(own) > 0;
+    if (own.seen.speaks() && own.line != found_.line && is_further) {
+      name = own_name;
+      found_ = std::move(own);
+    }
   }
   key_ = name.key;
 
@@ -69,8 +77,19 @@ void Custody::inquire(const Inquiry& inquiry) {
   choose(given);
 }
 
-/// The record that a pointer names for this run, if that is newer than what its disks name.
-std::optional<WitnessName> Custody::follow_pointer(const std::string& given, const Inquiry& inquiry,
+/// Follows the record's moves, and leaves its last name in `name`.
+Custody::Source Custody::trace(WitnessName& name, const std::string& given, const Inquiry& inquiry,
+                               Patience& patience) {
+  for (int moves = 0; moves <= most_moves; ++moves) {
+    Source source = search(name, given, inquiry, patience);
+    if (!source.seen.record || source.seen.speaks()) return source;
+    name = source.seen.record->moved_to.value();
+  }
+  throw InputError(fmt::format("the records in {} lead in a circle", name.address));
+}
+
+/// A pointer for this run that is newer than what its disks name.
+std::optional<WitnessRecord> Custody::find_pointer(const std::string& given, const Inquiry& inquiry,
                                                    Patience& patience) {
   if (options_.witness.pointer_key == 0 || (inquiry.stored && !inquiry.is_start)) return {};
   std::vector<std::string> places = candidates();
@@ -93,7 +112,7 @@ std::optional<WitnessName> Custody::follow_pointer(const std::string& given, con
         seen.record->claim == options_.id ? seen.record->epoch > inquiry.stored_in : takes_any_run;
     if (is_news && (!newest || rank(*seen.record) > rank(*newest))) newest = seen.record;
   }
-  return newest ? newest->moved_to : std::nullopt;
+  return newest;
 }
 
 /// At a place that the run may never have used.

@@ -64,7 +64,8 @@ class Custody {
 
   Source search(const WitnessName& name, const std::string& given, const Inquiry& inquiry,
                 Patience& patience);
-  std::optional<WitnessName> follow_pointer(const std::string& given, const Inquiry& inquiry,
+  Source trace(WitnessName& name, const std::string& given, const Inquiry& inquiry, Patience& patience);
+  std::optional<WitnessRecord> find_pointer(const std::string& given, const Inquiry& inquiry,
                                             Patience& patience);
   Source look(const WitnessName& name, const Inquiry& inquiry, Patience& patience);
   Patience patience(std::string advice = {}) const {

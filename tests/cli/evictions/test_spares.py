@@ -1,5 +1,6 @@
 """Machines that wait outside a run, and take the places of evicted ones without a person."""
 
+import contextlib
 import re
 import shutil
 import time
@@ -204,6 +205,26 @@ def test_the_list_that_a_failed_start_prints_has_its_own_spares_and_racks(lab):
     assert ends(runs) == [3, 3]
     assert ends([with_shorter_list(run, "--timeout", 60) for run in runs]) == [0, 0]
     assert (lab.report()["first_step"], lab.report()["options"]["racks"]) == (200, "a,b")
+
+
+@needs_gates
+def test_a_spare_that_loads_the_model_while_the_others_finish_leaves_their_report(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 3, shared_folder=True), Gates(lab, monkeypatch)
+    with contextlib.ExitStack() as loading:
+        with gates.closed("write", "report.json") as is_reporting:
+            runs = [cluster.run(each, "--duration", 20, "--spares", 1, *EVICT) for each in cluster.all]
+            runs[2].when_logged(WAITS)
+            is_reporting()
+            kill_all([runs.pop()])
+            # It has checked the model's copy by then, and reads that again once it has the terms.
+            with gates.closed("sync", "checkpoints") as is_surveying:
+                spare = cluster.resume(2)
+                is_surveying()
+                is_loading = loading.enter_context(gates.closed("read", "model/model.toml"))
+            is_loading()
+        assert ends(runs) == [0, 0]
+    assert spare.end() == 0
+    assert lab.status()["state"] == "finished" and lab.report()["last_step"] == 200
 
 
 @needs_gates

@@ -1,10 +1,12 @@
 """A command that may go on begins at step 0, or at an old step, only if no pointer leads to a witness."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from cluster import Cluster
 from commands import ends
+from known_bugs import demand, open_bug
 from lab import MODEL
 from witnesses import (
     LOST_STEPS,
@@ -12,6 +14,7 @@ from witnesses import (
     UnsharedCluster,
     expect_kept_steps,
     lose_pointers,
+    lose_records,
     pointers_in,
     records_in,
     refusal,
@@ -26,6 +29,14 @@ def job(cluster, duration, *options):
 def lose_disks(cluster):
     for folder in cluster.folders:
         shutil.rmtree(cluster.lab.path / folder)
+
+
+def branch_job(cluster, *options):
+    words = ("branch", "origin", "--resume", "--duration", 50, *options)
+    return [
+        cluster.start(each, *words, "--out", folder, *cluster.host_options(each))
+        for each, folder in enumerate(cluster.folders)
+    ]
 
 
 def made(lab, name):
@@ -54,6 +65,16 @@ def test_a_job_finds_a_witness_that_has_moved(lab, own_home, names_it_again):
     expect_kept_steps(job(cluster, 70, *named * names_it_again), 500)
 
 
+def test_a_later_run_of_that_path_does_not_hide_a_jobs_record(lab):
+    cluster = Cluster(lab, 2)
+    assert ends(job(cluster, 50)) == [0, 0]
+    lose_disks(cluster)
+    lose_disks(cluster.run_until(10, "--checkpoint-every", "never"))
+    expect_kept_steps(job(cluster, 70), 500)
+    lose_disks(cluster.run_until(60))  # Of two records, the one that has come further counts.
+    expect_kept_steps(job(cluster, 70), 600)
+
+
 def test_a_job_finds_the_witness_from_another_working_folder(lab):
     cluster = UnsharedCluster(lab, 2)
     cluster.variables = {"HOME": str(made(lab, "home")), "SLURM_SUBMIT_DIR": str(made(lab, "first"))}
@@ -79,18 +100,31 @@ def test_a_read_that_fails_is_no_sign_that_there_is_no_run(lab, has_pointer):
 def test_a_branchs_job_finds_it_after_its_origin_was_extended(lab):
     cluster = Cluster(lab, 2)
     lab.call("run", MODEL, "--out", "origin", "--duration", 20)
-
-    def branch():
-        words = ("branch", "origin", "--resume", "--duration", 50)
-        return [
-            cluster.start(each, *words, "--out", folder, *cluster.host_options(each))
-            for each, folder in enumerate(cluster.folders)
-        ]
-
-    assert ends(branch()) == [0, 0]
+    assert ends(branch_job(cluster)) == [0, 0]
     lose_disks(cluster)
     lab.call("resume", "origin", "--duration", 30)
-    expect_kept_steps(branch(), 500)
+    expect_kept_steps(branch_job(cluster), 500)
+
+
+def test_branch_jobs_of_one_path_from_other_steps_have_their_own_records(lab):
+    cluster = Cluster(lab, 2)
+    lab.call("run", MODEL, "--out", "origin", "--duration", 36, "--keep-every", 15)
+    jobs = [("--from-step", 150), ("--from-step", 300), ()]
+    for options in jobs:
+        assert ends(branch_job(cluster, *options)) == [0, 0]
+        lose_disks(cluster)
+    assert len(records_in(lab.path)) == len(jobs)
+    expect_kept_steps(branch_job(cluster, *jobs[0]), 500)
+
+
+def test_a_resume_of_a_branch_from_a_named_step_rewrites_its_jobs_pointer(lab):
+    cluster = Cluster(lab, 2)
+    lab.call("run", MODEL, "--out", "origin", "--duration", 20)
+    assert ends(branch_job(cluster, "--from-step", 200)) == [0, 0]
+    lose_records(lab.path)
+    cluster.resume_until(60, "--witness", made(lab, "kept"), NEW_WITNESS)
+    lose_disks(cluster)
+    expect_kept_steps(branch_job(cluster, "--from-step", 200), 600)
 
 
 @pytest.mark.parametrize("by_earlier_release", [False, True])
@@ -122,7 +156,7 @@ def test_a_pointer_does_not_bind_another_run_of_that_path(lab):
     assert lab.report()["first_step"] == 200 and "witness" not in lab.status()
 
 
-def test_old_disks_do_not_believe_a_witness_that_was_replaced(lab):
+def old_disks_with_a_replaced_witness(lab):
     first, second = made(lab, "first"), made(lab, "second")
     cluster = Cluster(lab, 2).run_until(20, "--witness", first)
     shutil.copytree(lab.path / "run", lab.path / "image")
@@ -131,7 +165,27 @@ def test_old_disks_do_not_believe_a_witness_that_was_replaced(lab):
     (lab.path / "unmounted").rename(first)
     lose_disks(cluster)
     (lab.path / "image").rename(lab.path / "run")
-    expect_kept_steps(resume_all(cluster, "--duration", 70), 400)
+    return cluster
+
+
+def test_old_disks_do_not_believe_a_witness_that_was_replaced(lab):
+    expect_kept_steps(resume_all(old_disks_with_a_replaced_witness(lab), "--duration", 70), 400)
+
+
+@open_bug(2787, "`branch` does not follow the pointer")
+def test_nor_does_a_branch_from_them(lab):
+    old_disks_with_a_replaced_witness(lab)
+    branch = lab.start("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
+    demand(branch.end() == 2, branch.log)
+
+
+@open_bug(2788, "disks that name a witness take an unreadable pointer for none")
+def test_nor_do_they_if_the_pointers_cannot_be_read(lab, own_home):
+    cluster = old_disks_with_a_replaced_witness(lab)
+    for pointer in (*pointers_in(lab.path), *pointers_in(Path.home())):
+        shutil.rmtree(pointer)
+        pointer.symlink_to(pointer)
+    demand(ends(resume_all(cluster, "--duration", 70)) == [2, 2])
 
 
 def test_a_home_that_cannot_be_written_stops_no_run(lab, monkeypatch):

@@ -38,6 +38,7 @@ Json json_of(const Manifest& manifest) {
                       {"changes", hex(origin->changes)}};
     if (!manifest.knows_origins_path) json["origin"]["fetched"] = true;
     if (manifest.begins_at_kept_step) json["origin"]["kept"] = true;
+    if (manifest.names_first_step) json["origin"]["named"] = true;
   }
   if (manifest.has_changes()) {
     json["needs"] = Json::array({"changes"});
@@ -109,6 +110,7 @@ Manifest manifest_from(std::string_view text) try {
                        digest_under("changes", *origin).value_or(0)};
     manifest.knows_origins_path = !origin->value("fetched", false);
     manifest.begins_at_kept_step = origin->value("kept", false);
+    manifest.names_first_step = origin->value("named", false);
   }
   manifest.restarts = digest_under("restarts", json);
   if (const auto place = json.find("origins_place"); place != json.end())

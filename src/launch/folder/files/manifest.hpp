@@ -62,6 +62,7 @@ struct Manifest {
   bool knows_origins_path = true;          ///< False if that came with another machine's run.json.
   Path origins_place = {};  ///< The path from the branch, which holds if both move. Empty if it is not known.
   bool begins_at_kept_step = false;  ///< So it does not matter how far the origin has gone since.
+  bool names_first_step = false;     ///< Its command had --from-step, so a repeat would begin there too.
 
   // What a conversion has found out. A branch inherits the first four.
   sim::Quirks quirks = {};  ///< With which its models and its log are read.

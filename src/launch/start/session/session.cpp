@@ -141,6 +141,7 @@ void Session::enter(FolderLock& lock) {
   job_.check_folder = [&lock] { lock.check_folder(); };
   disk_ = make_guarded_disk(folder, job_.check_folder);
   const bool alone = lock.alone();
+  has_had_company_ = !alone;
   const bool is_new = unchecked_.has_value();
   if (is_new && !(request_.resume_if_started && holds_a_run())) refuse_if_taken(alone);
   const std::optional<Manifest> held = readable_manifest(folder);

@@ -124,6 +124,7 @@ class Session {
   bool is_unreadable_ = false;        ///< That damage may be a passing error.
   Step saved_here_ = 0;               ///< Likewise.
   bool waits_outside_ = false;
+  bool has_had_company_ = false;  ///< Another member was seen in this folder.
   Course course_;
   Epoch begun_ = 0;                      ///< See MachineCommand.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.

@@ -262,6 +262,7 @@ void Session::get_ready(Startup& startup, const RunTerms& terms) {
   if (group_.role == Role::launcher)
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
   waits_outside_ = !startup.state().terms;
+  has_had_company_ |= !lock_->alone();
   if (yields_to(terms.manifest.value())) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
@@ -423,8 +424,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   job_.is_temporary = request_.is_temporary;
   if (request_.slice_steps > 0 && !request_.model_file && !job_.scripts_return)
     job_.scripts_return = std::make_shared<ScriptsReturn>(request_.script_place, request_.asked_entries);
-  job_.witness = witness_options(request_, agreed.model, job_.settings,
-                                 found_steps_.witness.value_or(WitnessName()).address);
+  job_.witness =
+      witness_options(request_, agreed, job_.settings, found_steps_.witness.value_or(WitnessName()).address);
   job_.witness.open = witness_opener(named_witness_);
   sim::refuse_objections(job_.model);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
@@ -441,8 +442,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   }
   const auto store_options = [&] {
     if (has_gone_on(agreed)) return;
-    // Those that share the folder do not wait for this machine, and may have written their report by now.
-    if (waits_outside_ && !lock_->alone()) return remember_command(agreed.options);
+    // Those that share the folder do not wait for this machine, and may have reported and left by now.
+    if (waits_outside_ && (has_had_company_ || !lock_->alone())) return remember_command(agreed.options);
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
     if (is_there(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));

@@ -76,6 +76,7 @@ void Session::check_new_run() try {
   if (wanted.origin) {
     // The highest revision wins, and with it the latest step that any machine knows to be saved.
     wanted.revision = wanted.origin->step;
+    wanted.names_first_step = request.from_step.has_value();
     wanted.restarts = wanted.origin->changes = branch_point_->restarts(request);
   }
   if (speaks()) std::ranges::for_each(sim::count_edge_rows(model), say, &sim::RowCount::text);

@@ -1,10 +1,9 @@
 #include "launch/start/session/witness_choice.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdlib>
 
+#include "launch/folder/checks/identity.hpp"
 #include "launch/system/files.hpp"
 #include "launch/witness/open_witness.hpp"
 
@@ -36,14 +35,15 @@ std::vector<Path> distinct(std::initializer_list<Path> given) {
   return folders;
 }
 
-/// The same whenever this user runs that model under that path.
-std::uint64_t pointer_key(const Path& folder, Digest model) {
-  return checksum(text_bytes(plain_absolute(folder).native()), mix(model) + geteuid()) | 1;
+/// From all that the run's first command fixes. Without --from-step, that leaves a branch's first step open.
+std::uint64_t pointer_key(const Path& folder, Manifest run) {
+  if (run.origin && !run.names_first_step) run.origin->step = 0;
+  return key_of_command(folder, run);
 }
 
 }  // namespace
 
-WitnessOptions witness_options(const Request& request, Digest model, const Settings& settings,
+WitnessOptions witness_options(const Request& request, const Manifest& run, const Settings& settings,
                                const std::string& stored) {
   WitnessOptions options{.trusts_first_machine = request.is_served()};
   if (request.is_temporary) return options;
@@ -55,7 +55,7 @@ WitnessOptions witness_options(const Request& request, Digest model, const Setti
   options.address = settings.witness;
   const Path home = path_in_variable("HOME");
   options.candidates = distinct({secrets_folder(request), jobs_folder(), home});
-  options.pointer_key = pointer_key(request.folder, model);
+  options.pointer_key = pointer_key(request.folder, run);
   options.pointer_places = distinct({secrets_folder(request), home});
   std::erase(options.pointer_places, plain_absolute(request.folder));
   // A stored --evict-after does nothing under mpirun or srun.

@@ -1,6 +1,7 @@
 // Where a command lets run() look for the run's witness.
 #pragma once
 
+#include "launch/folder/files/manifest.hpp"
 #include "launch/start/session/request.hpp"
 #include "spikemux/witness.hpp"
 
@@ -8,7 +9,7 @@ namespace spikemux::launch {
 
 /// Without the user's word and the machine's memory, which change while the command goes on. `stored` is the
 /// witness that the folder names. Throws InputError for a bad address.
-WitnessOptions witness_options(const Request& request, Digest model, const Settings& settings,
+WitnessOptions witness_options(const Request& request, const Manifest& run, const Settings& settings,
                                const std::string& stored);
 
 }  // namespace spikemux::launch
