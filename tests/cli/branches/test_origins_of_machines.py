@@ -5,10 +5,10 @@ import shutil
 import signal
 
 import pytest
-from cluster import Cluster, signal_all
+from cluster import Cluster, kill_all, signal_all
 from commands import ends
 from gates import Gates, needs_gates
-from lab import MODEL, is_gone, until
+from lab import ENDLESS, MODEL, is_gone, until
 from origins import branch, warm_up
 from witnesses import lose_records
 
@@ -98,6 +98,19 @@ def crash_between_the_marks(cluster, gates):
 
 def first_step_of(lab, folder):
     return json.loads((lab.path / folder / "run.json").read_text())["origin"]["step"]
+
+
+@needs_gates
+def test_a_branch_takes_the_witnesss_step_that_its_only_disk_has_not_marked(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--checkpoint-every", 30, "--witness", lab.path)
+    run.when_saved_again()
+    with gates.closed("write", "run/record/saved") as is_marking:
+        is_marking()
+        kill_all([run])
+    marked = lab.status()["last_saved_step"]
+    lab.call("branch", "run", "--out", "branch", "--duration", marked // 10 + 60)
+    assert first_step_of(lab, "branch") == marked + 300
 
 
 @needs_gates

@@ -170,6 +170,14 @@ bool has_kept(const Path& folder, const Manifest& manifest, Step step) {
   return !manifest.has_changes() && std::ranges::binary_search(kept_steps(*make_system_disk(), folder), step);
 }
 
+/// With all its parts, and whether or not a mark has reported it.
+bool holds_checkpoint(Disk& disk, const Path& folder, Step step) try {
+  open_checkpoint(disk, folder, step);
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
 /// A run that goes on removes its checkpoints sooner than a branch could load one, so that must be a kept
 /// one. Gives the reason why this folder has none for the request, if so.
 std::string obstacle_in_live_origin(const Request& request, Rank members) {
@@ -295,9 +303,10 @@ void BranchPoint::find_last_step(const Request& request, Rank members, Reservati
   origin_->folder = absolute(folder_);
   Step doubtful = std::exchange(origin_->doubtful_step, 0);
   // A step is named only once it is durable, and reported only after that. A script may take one back.
-  if (doubtful != 0 && witnessed != 0 && !manifest_.has_changes() &&
-      (witnessed == doubtful || witnessed == origin_->step)) {
-    if (members == 1) open_checkpoint(*disk, folder_, witnessed);
+  if (witnessed != 0 && !manifest_.has_changes() &&
+      (witnessed == doubtful || witnessed == origin_->step ||
+       (witnessed > origin_->step && holds_checkpoint(*disk, folder_, witnessed)))) {
+    if (members == 1 && doubtful != 0) open_checkpoint(*disk, folder_, witnessed);
     origin_->step = witnessed;
     doubtful = 0;
   }
