@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from script_machines import NETWORK, SERVED, Machines, alone
 from test_nest_scripts import run_text
 
@@ -361,16 +362,45 @@ def test_a_read_after_a_ctrl_c_does_not_cost_the_earlier_starts_steps(tmp_path, 
     assert spikemux.Run(tmp_path / "kept/run-2").status().last_saved_step == 70
 
 
-@pytest.mark.parametrize("read, name", [("pass", "run-1"), ("neurons[:7].V_m", "run-1.2")])
-def test_a_script_that_has_simulated_on_after_a_ctrl_c_goes_on_from_there(read, name, tmp_path, monkeypatch):
-    """Only another request than the undone one takes a folder beside the run's."""
+def simulating_on(read, is_answered=True):
+    """After the Ctrl-C, which comes before or after the program's answer, it reads and simulates on."""
     text = SAVING.replace(
         "    sys.exit(1)", "    for turn in range(turn, 6):\n        trial()\n    sys.exit(1)"
     ).replace("print(neurons.V_m)\n", f"{read}\n")
+    if not is_answered:
+        return text
     text = text.replace(
         "    if request.verb == 1 and", "    yield from real(server, request)\n    if request.verb == 1 and"
     )
-    text = text.replace("    return real(server, request)\n", "")
+    return text.replace("    return real(server, request)\n", "")
+
+
+@pytest.mark.parametrize(
+    "read, is_answered",
+    [
+        ("neurons.V_m", False),
+        ("pass", True),
+        pytest.param(
+            "neurons.V_m", True, marks=open_bug(2860, "it repeats the steps that run-1.2 has saved")
+        ),
+    ],
+)
+def test_a_plain_job_goes_on_from_what_was_simulated_after_a_ctrl_c(read, is_answered, tmp_path, monkeypatch):
+    text = simulating_on(read, is_answered)
+    monkeypatch.setenv("ENDS", "")
+    expected = alone(text, tmp_path)
+    assert start(tmp_path, monkeypatch, "1", text=text).returncode == 1
+    last = start(tmp_path, monkeypatch, text=text)
+    assert (last.returncode, last.stdout) == expected
+    reports = [json.loads(file.read_text()) for file in tmp_path.glob("kept/run-1*/report.json")]
+    furthest = max(reports, key=lambda report: report["last_step"])
+    demand(furthest["first_step"] > 1500, [(each["first_step"], each["last_step"]) for each in reports])
+
+
+@pytest.mark.parametrize("read, name", [("pass", "run-1"), ("neurons[:7].V_m", "run-1.2")])
+def test_a_script_that_has_simulated_on_after_a_ctrl_c_goes_on_from_there(read, name, tmp_path, monkeypatch):
+    """Only another request than the undone one takes a folder beside the run's."""
+    text = simulating_on(read)
     monkeypatch.setenv("ENDS", "")
     expected = alone(text, tmp_path)
     first = start(tmp_path, monkeypatch, "1", text=text)
