@@ -34,6 +34,22 @@ class SavedSteps : public StoredRuns {
     return all;
   }
 
+  std::vector<std::vector<Path>> folders_of_named_racks() const {
+    std::map<std::string, std::vector<Path>> by_name;
+    for (Machine machine = 0; machine < named_racks.size(); ++machine)
+      by_name[named_racks[machine]].push_back(folder(machine));
+    std::vector<std::vector<Path>> all;
+    all.reserve(by_name.size());
+    for (const auto& [name, folders] : by_name) all.push_back(folders);
+    return all;
+  }
+
+  /// A letter for each machine.
+  void name_racks(std::string_view pattern) {
+    named_racks.clear();
+    for (const char letter : pattern) named_racks.emplace_back(1, letter);
+  }
+
   /// From the backup, the others go on to `step`. Then the whole list resumes without a rack's folders.
   void expect_to_outlast_racks_without(const std::vector<Machine>& evicted, Machine machines, Step step,
                                        bool keep_their_folders = false) {
@@ -51,7 +67,7 @@ class SavedSteps : public StoredRuns {
     if (!keep_their_folders) {
       for (const Machine machine : evicted) fs::remove_all(folder(machine));
     }
-    expect_to_outlast(racks(machines), machines, step);
+    expect_to_outlast(named_racks.empty() ? racks(machines) : folders_of_named_racks(), machines, step);
   }
 
   static std::vector<Path> files_below(const Path& top) {
@@ -145,7 +161,7 @@ TEST_P(StepsOfEightMachines, OutlastEachRackOfTheFullListOnceOverAQuarterIsEvict
 
 TEST_P(StepsOfEightMachines, OutlastEachRackBeforeAndAfterAnEviction) {
   store(8, 8);
-  finish(8, 8, 220);  // The links have then reached two of each machine's holders.
+  finish(8, 8, 220);
   expect_to_outlast(racks(8), 8, 220);
   back_up();
   expect_to_outlast_racks_without({3}, 8, 220);
@@ -155,17 +171,9 @@ TEST_P(StepsOfEightMachines, OutlastEachNamedRackWhereverItsMachinesStand) {
   store(8, 8);
   Step step = 80;
   for (const std::string_view pattern : {"abababab", "aaaaabbb", "abbccdda"}) {
-    named_racks.clear();
-    std::map<char, std::vector<Path>> by_name;
-    for (Machine machine = 0; machine < 8; ++machine) {
-      named_racks.emplace_back(1, pattern[machine]);
-      by_name[pattern[machine]].push_back(folder(machine));
-    }
-    std::vector<std::vector<Path>> losses;
-    losses.reserve(by_name.size());
-    for (const auto& [name, folders] : by_name) losses.push_back(folders);
+    name_racks(pattern);
     finish(8, 8, step += 40);
-    expect_to_outlast(losses, 8, step);
+    expect_to_outlast(folders_of_named_racks(), 8, step);
   }
   EXPECT_THAT(run_all(7, 7, step)[0].error, testing::HasSubstr("named for 8 machines"));
 }
@@ -272,6 +280,24 @@ TEST_P(SavedSlices, OutlastEachRackOfTheFullListWhereverTheCopiesOfTheOddMachine
   store(6, 6);
   back_up();
   expect_to_outlast_racks_without({4}, 6, 200);
+}
+
+TEST_P(SavedSlices, OutlastEachNamedRackBeforeAndAfterAnEvictionThoughTheyAreScattered) {
+  store(8, 8);
+  for (const auto& [pattern, step] : {std::pair("aaaabbbb", Step{220}), std::pair("aabbccdd", Step{360})}) {
+    SCOPED_TRACE(pattern);
+    name_racks(pattern);
+    finish(8, 8, step);
+    const auto holds_a_copy = [&](Machine machine) {
+      return std::ranges::count(files_below(folder(machine) / "checkpoints/slices"), Path("copy3.state"),
+                                &Path::filename) > 0;
+    };
+    ASSERT_GE(std::ranges::count_if(std::array<Machine, 8>{0, 1, 2, 3, 4, 5, 6, 7}, holds_a_copy), 2);
+    expect_to_outlast(folders_of_named_racks(), 8, step);
+    back_up();
+    for (const Step later : {step, step + 20}) expect_to_outlast_racks_without({3}, 8, later);
+    put_back();
+  }
 }
 
 TEST_P(SavedSlices, OnOneDiskOutlastAPartWhoseCopyWasMendedInTheSameCall) {

@@ -207,19 +207,23 @@ TEST(PlacesOfCopies, AreHalfWayRoundAPlainListAndOnePlaceFurther) {
   }
 }
 
-TEST(PlacesOfCopies, OfSlicesAreScatteredEvenlyWithinTheOppositeRack) {
+TEST(PlacesOfCopies, OfSlicesAreScatteredEvenlyAndNarrowlyAmongNamedRacks) {
   for (const Machine size : {2, 4, 8}) {
-    for (Machine racks = 8 / std::min<Machine>(size, 4); racks <= 8; racks += 2) {
-      Cluster cluster{.site_of = up_to(racks * size), .place_of = {}, .length = racks};
+    for (Machine count = std::max<Machine>(8, size + 1); count <= 70; ++count) {
+      Cluster cluster{.site_of = up_to(count), .place_of = {}, .length = (count + size - 1) / size};
       for (const Machine machine : cluster.site_of) cluster.place_of.push_back(machine / size);
-      SCOPED_TRACE(cluster.name());
+      SCOPED_TRACE(testing::PrintToString(std::pair(size, count)));
       check_safety(cluster);
-      EXPECT_LE(most_sliced_load(cluster), 2);
+      const Machine last = count - (cluster.length - 1) * size;
+      // Among an even number of racks only the opposite one is safe, however short. There are four turns.
+      EXPECT_LE(most_sliced_load(cluster),
+                cluster.length % 2 == 0 ? 1 + std::ceil(4.0 * size / last) / 4 : 2);
       const Ring ring = cluster.ring();
-      for (Rank rank = 0; rank < cluster.count(); ++rank) {
+      for (Rank rank = 0; rank < count; ++rank) {
         std::set<Rank> holders;
         for (const CopyLayout& layout : ring.sliced()) holders.insert(layout.holders_for(rank).front());
-        EXPECT_GE(holders.size(), 2U) << rank;
+        EXPECT_TRUE(last < size || holders.size() >= std::min<Machine>(size, 3)) << rank;
+        EXPECT_LE(holders.size(), 4U) << rank;
       }
     }
   }

@@ -25,7 +25,7 @@ Machines draw_machines(Chance& chance) {
   return {std::move(names), std::move(machine_of_rank)};
 }
 
-/// So many scatter their slices.
+/// So many scatter their slices, if their racks are named.
 Machines draw_many_machines(Chance& chance) {
   std::vector<std::string> names(chance.pick({8, 8, 9, 10, 12}));
   for (Machine machine = 0; machine < names.size(); ++machine) names[machine] = fmt::format("m{}", machine);

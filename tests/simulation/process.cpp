@@ -78,6 +78,10 @@ RunOptions Process::run_options() {
   options.accepts_lost_steps = command().accepts_lost_steps;
   options.id = around_.model.seed;
   options.left_out = plan_.left_out;
+  if (around_.model.has_shards && !around_.model.has_racks) {  // Only named racks scatter their slices.
+    for (std::size_t place = 0; place < plan_.machines.count() + plan_.left_out.size(); ++place)
+      options.racks.push_back(fmt::format("rack{}", place / 2));
+  }
   options.record = around_.model.record_policy();
   options.record.calendar = [this] {
     return RecordPolicy::CalendarTime(std::chrono::floor<std::chrono::milliseconds>(timeline_.now()));
