@@ -18,6 +18,7 @@ from interruptions import (
     ctrl_c_raises,  # noqa: F401
     interrupted,
 )
+from known_bugs import demand, open_bug
 from live_scripts import (
     SEEDS,
     no_program_is_left,  # noqa: F401
@@ -118,18 +119,51 @@ def test_a_disk_without_room_for_a_new_text_keeps_all_files(nth, tmp_path, monke
 
     def reserve(file, offset, size):
         sizes.append(size)
+        reserved.append((file, os.fstat(file).st_ino))
+        assert Path(os.readlink(f"/proc/self/fd/{file}")).parent == (tmp_path / "data").resolve()
+        # The room for the call's earlier files is still held.
+        assert len({*reserved}) == len(reserved) and all(
+            os.fstat(each).st_ino == inode for each, inode in reserved
+        )
         if len(sizes) == nth:
             raise OSError(errno.ENOSPC, "no space")
 
-    results, sizes = recorded(tmp_path / "data", may_overwrite=True), []
+    results, sizes, reserved = recorded(tmp_path / "data", may_overwrite=True), [], []
     nest.Simulate(200)
     before = results()
     monkeypatch.setattr(os, "posix_fallocate", reserve)
     with pytest.raises(OSError, match="no space"):
         nest.Simulate(400)
     assert results() == before
+    reserved.clear()
     nest.Simulate(400)
     assert sizes[-2:] == [len(text) for text in results()[-1].values()]
+
+
+@open_bug(2861, "no room is reserved in a folder that cannot be written, so the old text is lost")
+def test_a_full_disk_keeps_all_files_in_a_folder_that_cannot_be_written(tmp_path, monkeypatch):
+    def refuse(*_, real=tempfile.TemporaryFile, **keys):
+        if keys.get("dir") == folder:
+            raise PermissionError(errno.EACCES, "not writable")
+        return real(*_, **keys)
+
+    class FullDisk(io.FileIO):
+        def write(self, data):
+            raise OSError(errno.ENOSPC, "no space")
+
+    def opening(path, mode="r", *more, real=Path.open, **keys):
+        if path.parent == folder and mode in ("ab", "wb", "r+b"):
+            return FullDisk(path, mode)
+        return real(path, mode, *more, **keys)
+
+    results = recorded(folder := tmp_path.resolve() / "data", may_overwrite=True)
+    nest.Simulate(200)
+    before = results()[-1]
+    monkeypatch.setattr(tempfile, "TemporaryFile", refuse)  # A folder's mode would not stop root.
+    monkeypatch.setattr(Path, "open", opening)
+    with pytest.raises(OSError, match="no space"):
+        nest.Simulate(400)
+    demand(results()[-1] == before, results()[-1])
 
 
 @pytest.mark.parametrize("function", ["posix_fallocate", "truncate"])
