@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <functional>
 #include <memory>
 #include <numeric>
 
+#include "checkpoint/scratch.hpp"
+#include "launch/folder/files/room.hpp"
 #include "launch/rehearsal/disk_need.hpp"
+#include "launch/start/session/fit.hpp"
 #include "simulator/model/document/model_file.hpp"
 #include "spikemux/digest.hpp"
 #include "support/known_bugs.hpp"
@@ -319,11 +323,11 @@ TEST(Shares, AnIdleHubGetsNoReturn) {
 }
 
 /// A static model or one that learns, with 9 GB of weights for each of 64 machines.
-ShareLimit limit_on(Machine machines, std::string_view synapse, const Options& options = {}) {
-  const sim::Model model = sim::parse_model(fmt::format(R"(
+sim::Model model_with(std::string_view synapse, int neurons = 8'000'000) {
+  return sim::parse_model(fmt::format(R"(
     simulation = {{ duration_ms = 1000 }}
     synapse_type = [{{ name = "it", model = "{}" }}]
-    population = [{{ name = "E", size = 8000000, model = "iaf_psc_exp" }}]
+    population = [{{ name = "E", size = {}, model = "iaf_psc_exp" }}]
     [[projection]]
     source = "E"
     target = "E"
@@ -331,11 +335,14 @@ ShareLimit limit_on(Machine machines, std::string_view synapse, const Options& o
     indegree = 9000
     synapse_type = "it"
   )",
-                                                        synapse),
-                                            "m.toml");
+                                      synapse, neurons),
+                          "m.toml");
+}
+
+ShareLimit limit_on(Machine machines, std::string_view synapse, const Options& options = {}) {
   Settings settings = settings_from(options);
   settings.processes = 64;
-  return {model, settings, machines, false};
+  return {model_with(synapse), settings, machines, false};
 }
 
 TEST(LargestShare, GrowsWithTheRoomAndLessWithWholeCheckpoints) {
@@ -343,6 +350,29 @@ TEST(LargestShare, GrowsWithTheRoomAndLessWithWholeCheckpoints) {
   EXPECT_THAT(sliced.percent_in(40e9), testing::AllOf(testing::Gt(110), testing::Lt(130)));
   EXPECT_EQ(sliced.percent_in(90e9), 190);
   EXPECT_EQ(limit_on(64, "stdp_synapse", {{"weights-every", "checkpoint"}}).percent_in(90e9), 103);
+}
+
+TEST(LargestShare, FitsTheDiskWhetherOrNotOtherMembersOfTheMachineUseIt) {
+  const sim::Model model = model_with("stdp_synapse", 10'000);
+  Settings settings = settings_from({});
+  settings.processes = 64;
+  settings.balances = true;
+  const test::Scratch scratch;
+  const auto percent_beside = [&](Rank launchers) {
+    const Group group{.members = 64, .resume_command = {}, .ranks_here = [=](Rank) { return launchers; }};
+    return std::lround(100 * largest_share(model, settings, group, scratch.path()).of_any);
+  };
+  const ShareLimit limit(model, settings, 64, false);
+  double room = 1e6;
+  while (limit.percent_in(room) < 130) room *= 1.05;
+  ASSERT_LT(limit.percent_in(1.3 * room), 190);
+  const double rooms = static_cast<double>(free_bytes(scratch.path())) / room;
+  if (rooms < 20) GTEST_SKIP() << "the disk is nearly full";
+  EXPECT_EQ(percent_beside(1), 190);
+  // Other programs may fill or free the disk meanwhile.
+  EXPECT_THAT(
+      percent_beside(static_cast<Rank>(std::min(rooms, 4e9))),
+      testing::AllOf(testing::Ge(limit.percent_in(room / 1.3)), testing::Le(limit.percent_in(1.3 * room))));
 }
 
 TEST(LargestShare, UsesTheLittleRoomThatManyMachinesNeedForASlowOnesNeurons) {

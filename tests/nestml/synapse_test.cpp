@@ -97,6 +97,7 @@ TEST(NestmlSynapse, AVariableThatOnlyHoldsWhatIsPassedOnIsNotTakenForTheWeight) 
 }
 
 TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
+  const auto ends = [](WeightRange range) { return std::pair(range.low, range.high); };
   constexpr double open = std::numeric_limits<double>::infinity();
   const std::tuple<const char*, double, double> cases[] = {
       {"w += 1", 0, open},
@@ -111,13 +112,14 @@ TEST(NestmlSynapse, ALowerBoundIsNoUpperOne) {
       {"w += 1\n  if w > 9:\n   w = 9\n  elif w <= 2:\n   w = 2", 2, 9},
       {"w = w + 1 < 9 ? w + 1 : 9", 0, 9},
       {"w = w < 1 ? 3 : w * 2", 0, open},
-      {"w = held(w + 1)", 2, 9},
-      {"w += 1\n  if not (w <= 9):\n   w = 9", 0, 9},
   };
   for (const auto& [change, low, high] : cases) {
-    const WeightRange range = changing_by(change).equations->held;
-    EXPECT_EQ(std::pair(range.low, range.high), std::pair(low, high)) << change;
+    const CompiledRule rule = changing_by(change);
+    EXPECT_EQ(ends(rule.equations->held), std::pair(low, high)) << change;
+    EXPECT_EQ(ends(rule.range), std::pair(low, high)) << change;  // It shapes the stored input.
   }
+  EXPECT_EQ(ends(changing_by("w = held(w + 1)").equations->held), std::pair(2.0, 9.0));
+  EXPECT_EQ(ends(changing_by("w += 1\n  if not (w <= 9):\n   w = 9").equations->held), std::pair(0.0, 9.0));
 }
 
 TEST(NestmlSynapse, OlderFormsKeepTheirMeaning) {

@@ -67,6 +67,9 @@ def test_the_first_shared_folder_becomes_the_witness(lab, shared):
     folders = [lab.path / f"{name}s" for name in order]
     assert [len(records_in(each)) for each in folders] == [name == shared for name in order]
     assert [len(pointers_in(each)) for each in folders] == [name in (shared, "home") for name in order]
+    assert [len(os.listdir(each)) for each in folders] == [
+        (name == "secret") + (name == shared) + (name in (shared, "home")) for name in order
+    ]
     assert not [*lab.path.rglob(".spikemux-probe-*")]
     assert all(lab.status(folder)["witness"] == places[shared] for folder in cluster.folders)
     assert f"witness          {places[shared]}\n" in lab.call("status", "run").stdout
