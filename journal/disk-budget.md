@@ -47,6 +47,7 @@ That may leave a sixteenth of the free room unused, and takes up to 16 measureme
 | Shares get half of what equal states leave, and 3% in any case. `plan` calls the same `ShareLimit`, and prints the least room that holds what it allows. | Chosen. The number grows by 3% of the states, or by about the record's size if that is more, but never by more than 90% of the states. |
 
 So a run in just the planned room with a small record balances little: among 64 machines it can still relieve two, but among three it cannot. Give more room for more.
+Shares get less where [single neurons have much of the weights](bugs/2840-shares-move-a-whole-read-out-neuron.md), and in [a budget with kept steps](bugs/2842-a-run-in-legs-outgrows-the-plan.md).
 The smallest disk limits all machines, since it may get the copies of any. With two disks, each holds everything, and shares cost no room.
 
 The saver still has its own count, in `FormChoice::find_room`. It chooses forms by the room that is left at each save, and the drawn runs of `tests/cli/disks/test_planned_room.py` assert that the plan suffices for it.

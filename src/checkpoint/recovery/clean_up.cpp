@@ -7,6 +7,15 @@
 #include "checkpoint/saving/commit.hpp"
 
 namespace spikemux::checkpoint {
+namespace {
+
+bool may_build_on(const std::vector<OtherCheckpoint>& checkpoints, const CheckpointId& id) {
+  return std::ranges::any_of(checkpoints, [&](const OtherCheckpoint& each) {
+    return id.step >= each.anchor_steps.first && id.step <= each.anchor_steps.last;
+  });
+}
+
+}  // namespace
 
 CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                  RunObserver& observer)
@@ -45,7 +54,8 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   // The named one stays until another is named. Other recoveries rely on it, whether this one can or not.
   if (choice.stands_in) return;
   // An unsaved one that builds on the last saved one would be lost with that, so the one before must stay.
-  if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved) return;
+  if (mark.saved > 0 && choice.step() > mark.saved && choice.parts.anchor >= mark.saved)
+    return remove_before_fallback_of(mark.saved);
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
                         later_than(choice.step())};
   const auto [older, is_in_doubt] = best_before(choice.step());
@@ -57,17 +67,27 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
   remove_unused_links(older ? older->id.step : choice.step());
 }
 
+void CleanUp::remove_before_fallback_of(Step saved) const {
+  const auto [older, is_in_doubt] = best_before(saved);
+  if (!older || is_in_doubt) return;
+  if (context_.leads()) throw_if_overtaken(context_);
+  const Step first = older->id.step;
+  const std::vector<OtherCheckpoint> staying = later_than(first - 1);
+  Removal removal(context_);
+  removal.add_earlier([&](const CheckpointId& id) {
+    return id.step > context_.origin_step() && id.step < first && !may_build_on(staying, id);
+  });
+  removal.carry_out(Channel::main);
+  remove_unused_links(first);
+}
+
 /// An old disk has a whole chain of them, and is about to get the present one.
 void CleanUp::remove_unused_links(Step before) const {
   if (!may_be_brief_) return;
   const std::vector<OtherCheckpoint> all = later_than(0);
   Removal removal(context_);
   removal.add_earlier(
-      [&](const CheckpointId& link) {
-        return link.step < before && std::ranges::none_of(all, [&](const OtherCheckpoint& each) {
-                 return link.step >= each.anchor_steps.first && link.step <= each.anchor_steps.last;
-               });
-      },
+      [&](const CheckpointId& link) { return link.step < before && !may_build_on(all, link); },
       StateKind::slices);
   removal.carry_out(Channel::main);
 }

@@ -32,6 +32,8 @@ class CleanUp {
   };
 
   void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  /// The checkpoints and links before the one to fall back to from `saved`, unless a later one needs them.
+  void remove_before_fallback_of(Step saved) const;
   /// Those of earlier steps on which no checkpoint may build.
   void remove_unused_links(Step before) const;
   void remove_for_good(const std::vector<CheckpointId>& ids, StateKind kind) const;

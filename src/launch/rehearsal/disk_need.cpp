@@ -6,6 +6,7 @@
 
 #include "base/reading.hpp"
 #include "launch/status/vitals_file.hpp"
+#include "simulator/engine/plan/fullest.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/replay/slices.hpp"
@@ -40,8 +41,8 @@ constexpr double most_cheap_bytes = 135e6;
 constexpr double least_link = 4.0 / slice_count;
 constexpr double usual_link = 12.0 / slice_count;
 
-/// Shares in percent of an equal one. Any disk allows the first: among many machines, that much more on each
-/// takes all of a slow one's neurons.
+/// In percent of an equal share. Any disk allows states of the first: among many machines, that much more on
+/// each takes all of a slow one's neurons.
 constexpr int least_percent = 103;
 constexpr int most_percent = 190;
 
@@ -181,18 +182,29 @@ double stored_edge_bytes(const sim::Model& model) {
 }
 
 ShareLimit::ShareLimit(const sim::Model& model, const Settings& settings, Machine machines, bool is_branch)
-    : machines_(machines),
-      // What is saved does not depend on the workers.
-      equal_bytes_(room_of_states(model, settings,
-                                  sim::plan(model, settings.processes, 1, settings.engine, typical_rate_hz),
-                                  {machines, machines, is_branch, typical_rate_hz}, 0)) {}
+    : machines_(machines) {
+  const DiskUse use{machines, machines, is_branch, typical_rate_hz};
+  // What is saved does not depend on the workers.
+  sim::Plan plan = sim::plan(model, settings.processes, 1, settings.engine, typical_rate_hz);
+  equal_bytes_ = room_of_states(model, settings, plan, use, 0);
+  const std::uint32_t block_size = settings.engine.placement(model, settings.processes).block_size();
+  const double lump = sim::lumped_weights(model, block_size) * sizeof(double);
+  plan.weight_bytes += lump;
+  plan.checkpoint_bytes += lump;
+  const double growth = room_of_states(model, settings, plan, use, 0) / equal_bytes_ - 1;
+  lump_percent_ = static_cast<int>(100 * std::max(0.0, growth));  // The margin holds the fraction.
+}
+
+int ShareLimit::states_percent_in(double room) const {
+  const double for_states = (room + equal_bytes_) / 2;
+  const int most = most_percent + lump_percent_;
+  const int percent =
+      static_cast<int>(std::clamp<double>(100 * for_states / equal_bytes_, least_percent, most));
+  return growth_by_share(percent, machines_) < growth_by_share(most, machines_) ? percent : most;
+}
 
 int ShareLimit::percent_in(double room) const {
-  const double for_states = (room + equal_bytes_) / 2;
-  const int percent =
-      static_cast<int>(std::clamp<double>(100 * for_states / equal_bytes_, least_percent, most_percent));
-  return growth_by_share(percent, machines_) < growth_by_share(most_percent, machines_) ? percent
-                                                                                        : most_percent;
+  return std::max(100, states_percent_in(room) - lump_percent_);
 }
 
 double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
@@ -217,7 +229,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   // More room allows larger shares, which need more room. This is the least that holds what it allows.
   const ShareLimit limit(model, settings, use.machines, use.is_branch);
   int percent = least_percent;
-  while (limit.percent_in(need_with(percent)) > percent) ++percent;
+  while (limit.states_percent_in(need_with(percent)) > percent) ++percent;
   return need_with(percent);
 }
 

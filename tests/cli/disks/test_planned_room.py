@@ -1,11 +1,12 @@
 """The room that `plan` prints holds any run with those options, and a budget holds in a recovery too."""
 
+import contextlib
 import shutil
 
 import pytest
 from budgets import VOLTAGES, network, on_all, planned, watch
-from cluster import Cluster
-from gates import needs_gates
+from cluster import Cluster, kill_all
+from gates import Gates, needs_gates
 from seeds import seeds
 
 pytestmark = needs_gates
@@ -65,6 +66,28 @@ def test_one_small_disk_limits_the_shares_of_all_whose_copies_it_may_get(lab, mo
     (lab.path / "told").symlink_to("user-hard")
     run_unevenly(Cluster(lab, 3), *WHOLE, "--duration", 15, slow=[2])
     assert largest_share(lab) < 1.05 if is_small else largest_share(lab) > 1.2
+
+
+def test_shares_do_not_give_a_process_a_second_one_of_few_learning_neurons(lab):
+    (lab.path / "m.toml").write_text(network(sources=1200, targets=8, indegree=300_000))
+    options = ("--processes", 8, "--threads", 2, "--checkpoint-every", 15, "--duration", 60)
+    room = planned(lab, *options, "--disks", 8, shares="auto")
+    cluster = Cluster(lab, 8)
+    words = (*options, "--disk-budget", room)
+    finish(
+        [
+            cluster.run(each, *words, "--workers", 1 if each == 2 else 2, model="m.toml")
+            for each in cluster.all
+        ]
+    )
+
+
+def test_the_first_leg_of_a_run_leaves_the_room_of_the_steps_that_later_ones_keep(lab):
+    (lab.path / "m.toml").write_text(network(targets=300, indegree=1000))
+    options = (*WHOLE, "--keep-every", 30)
+    room = planned(lab, *options, "--disks", 3, "--duration", 1200, shares="auto")
+    run_unevenly(Cluster(lab, 3), *options, "--disk-budget", room, "--duration", 30, slow=[2])
+    assert largest_share(lab) < 1.05
 
 
 def test_the_table_of_a_transmitter_is_planned(lab, monkeypatch):
@@ -128,6 +151,38 @@ def test_the_plan_grows_as_fast_as_the_record_of_weights_on_hubs(lab, kind):
     assert stored <= (plans[1] - plans[0]) / 10_000 < 2 * stored
 
 
+FOCAL_OUTDEGREE = """
+simulation = { seed = 1, duration_ms = 3000 }
+synapse_type = [{ name = "s", model = "stdp_synapse" }]
+stimulus = [{ model = "poisson_generator", target = "P", rate = 4 }]
+population = [
+  { name = "E", size = 2500, model = "iaf_psc_exp", positions = { shape = [50, 50], extent = [5, 5] } },
+  { name = "P", size = 100, model = "parrot_neuron", positions = { shape = [10, 10], extent = [0.1, 0.1] } },
+]
+
+[[projection]]
+source = "P"
+target = "E"
+rule = "fixed_outdegree"
+outdegree = 50
+mask = { rectangular = { lower_left = [-0.5, -0.5], upper_right = [0.5, 0.5] } }
+synapse_type = "s"
+
+[[recorder]]
+name = "w"
+model = "weight_sampler"
+synapse_type = "s"
+target = "E"
+interval = 10
+"""
+
+
+def test_the_plan_holds_the_weights_of_the_targets_of_a_spatial_outdegree(lab):
+    reached = [1 + 50 * x + y for x in range(20, 30) for y in range(20, 30)]
+    (lab.path / "m.toml").write_text(FOCAL_OUTDEGREE + f"neurons = {reached}")
+    lab.call("run", "m.toml", "--out", "run", "--threads", 1, "--disk-budget", planned(lab))
+
+
 def test_a_budget_counts_the_files_of_kept_steps_once(lab, monkeypatch):
     (lab.path / "m.toml").write_text(network())
     options = (*SLICES, "--keep-every", 15)
@@ -152,6 +207,27 @@ def test_an_old_disk_gives_up_its_slices_before_it_gets_the_present_ones(lab, mo
     finish([cluster.resume(each, "--duration", 390) for each in cluster.all])
     assert lab.report()["first_step"] == 3600
     assert peak() <= room
+
+
+def test_an_old_disk_gives_up_its_slices_after_a_kill_in_a_save_too(lab, monkeypatch):
+    (lab.path / "m.toml").write_text(network(targets=120, indegree=20_000))
+    options = ("--checkpoint-every", 15, "--weights-every", "4checkpoints")
+    room = planned(lab, *options, "--processes", 4, "--disks", 4, "--duration", 390)
+    cluster = Cluster(lab, 4)
+    on_all(cluster, *options, "--disk-budget", room)
+    shutil.copytree(lab.path / "disk3", lab.path / "backup")
+    gates = Gates(lab, monkeypatch)
+    with contextlib.ExitStack() as held:
+        with gates.closed("write", "checkpoints/step0000003600") as is_saving:
+            commands = [cluster.resume(each, "--duration", 390) for each in cluster.all]
+            is_saving()
+            is_declaring = held.enter_context(gates.closed("sync", "spikemux-witness-"))
+        is_declaring()
+        kill_all(commands)
+    shutil.rmtree(lab.path / "disk3")
+    (lab.path / "backup").rename(lab.path / "disk3")
+    finish([cluster.resume(each) for each in cluster.all])
+    assert lab.report()["first_step"] == 3600
 
 
 def test_the_last_save_has_the_room_to_refill_the_first_disk(lab):

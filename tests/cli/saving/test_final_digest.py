@@ -1,6 +1,10 @@
 """A run that ends without a checkpoint keeps the digest of its learned weights."""
 
+import shutil
+
 import pytest
+from earlier import DATA
+from known_bugs import demand, open_bug
 from lab import MODEL
 
 
@@ -14,3 +18,11 @@ def test_a_repeated_command_keeps_the_digest_of_weights_that_no_checkpoint_holds
         assert "weights_digest" in lab.report()
         lab.check()
         (lab.path / "run/report.json").unlink()  # as after a kill during the next command
+
+
+@open_bug(2846, "the summary of release 0.10.0 has no digest, and its report is replaced")
+def test_a_repeated_command_keeps_the_digest_that_an_earlier_release_reported(lab):
+    shutil.copytree(DATA / "summary-0.10.0", lab.path, dirs_exist_ok=True)
+    digest = lab.report()["weights_digest"]
+    lab.call("run", "model.toml", "--out", "run", "--resume", "--checkpoint-every", "never", "--threads", 1)
+    demand(lab.report().get("weights_digest") == digest)

@@ -75,6 +75,8 @@ int most_percent_by_room(const sim::Model& model, const Settings& settings, cons
   // Other launchers on this machine may use the same disk.
   const double own_part = is_launcher ? static_cast<double>(ranks_of(group, settings).size()) / here : 1;
   const ShareLimit limit(model, settings, machines, model.is_branch);
+  // What looks spare in a budget may be meant for the steps that a later command keeps.
+  if (settings.disk_budget && settings.keep_every_ms > 0) return limit.percent_in(0);
   const auto percent_in = [&](double room) {
     return limit.percent_in(settings.disk_budget ? std::min(room, static_cast<double>(*settings.disk_budget))
                                                  : room);

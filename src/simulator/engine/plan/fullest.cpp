@@ -100,6 +100,15 @@ Fullest find_fullest(const Model& model, const Placement& placement, double part
   return {fullest, synapses};
 }
 
+double lumped_weights(const Model& model, std::uint32_t block_size) {
+  double weights = 0;
+  for (const Bundle& each : bundles_of(model)) {
+    weights += learned_doubles(model.synapse_types[model.projections[each.projection].type]) * each.synapses *
+               std::min(1.0, 2.0 * block_size / each.targets.size);
+  }
+  return weights;
+}
+
 double largest_learning_indegree(const Model& model) {
   std::map<std::uint64_t, double> changes;  // by target
   for (const Bundle& each : bundles_of(model)) {

@@ -77,9 +77,7 @@ double synapses_between(const Model& model, const Projection& projection, const 
     return effort == Effort::thorough ? count_rows(model, projection, senders, targets)
                                       : all * from * std::max(onto, surveyed_share(projection.file, targets));
   }
-  // To know one target's synapses of a fixed out-degree, one must draw all.
-  if (effort == Effort::quick || !is_uneven(projection) || projection.rule == Rule::fixed_outdegree)
-    return evenly;
+  if (effort == Effort::quick || !is_uneven(projection)) return evenly;
   return std::max(evenly, count_by_drawing(model, projection, senders, targets));
 }
 

@@ -1,0 +1,80 @@
+"""Models whose weights crowd on one process, or whose pending input crowds before a save."""
+
+import json
+
+from known_bugs import demand, open_bug
+
+SHEET = """
+simulation = { seed = 1, duration_ms = 1 }
+synapse_type = [{ name = "s", model = "stdp_synapse" }]
+
+[[population]]
+name = "E"
+size = 40000
+model = "iaf_psc_exp"
+positions = { shape = [200, 200], extent = [10, 10] }
+
+[[population]]
+name = "P"
+size = 4000
+model = "parrot_neuron"
+positions = { x = "uniform(3.5, 3.6)", y = "uniform(3.5, 3.6)" }
+
+[[projection]]
+source = "E"
+target = "E"
+rule = "pairwise_bernoulli"
+mask = { circular = { radius = 0.2 } }
+
+[[projection]]
+source = "P"
+target = "E"
+rule = "pairwise_bernoulli"
+mask = { circular = { radius = 0.8 } }
+synapse_type = "s"
+"""
+VOLLEYS = """
+simulation = { seed = 1, duration_ms = 500 }
+synapse_type = [{ name = "l", model = "stdp_synapse" }]
+stimulus = [{ target = "P", model = "spike_generator", spike_times = [98.0, 198.0, 298.0, 398.0, 498.0] }]
+population = [
+  { name = "P", size = 1000, model = "parrot_neuron" },
+  { name = "E", size = 4000, model = "iaf_psc_exp" },
+]
+
+[[projection]]
+source = "P"
+target = "E"
+rule = "fixed_indegree"
+indegree = 300
+weight = 0.01
+delay = "uniform(1, 20)"
+
+[[projection]]
+source = "P"
+target = "E"
+rule = "fixed_indegree"
+indegree = 10
+synapse_type = "l"
+"""
+
+
+@open_bug(2844, "plan spreads a focal input's synapses over all patches")
+def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab):
+    (lab.path / "m.toml").write_text(SHEET)
+    options = ("--processes", 8, "--threads", 1, "--weights-every", "checkpoint")
+    plan = json.loads(lab.call("plan", "m.toml", "--json", *options).stdout)
+    lab.call("run", "m.toml", "--out", "run", *options)
+    largest = max(file.stat().st_size for file in lab.path.glob("run/checkpoints/step*/*.state"))
+    demand(largest < 1.1 * plan["checkpoint_bytes"], largest)
+
+
+@open_bug(2845, "plan takes the firing before a save to be steady")
+def test_the_plan_holds_a_volley_before_each_save(lab):
+    (lab.path / "m.toml").write_text(VOLLEYS)
+    options = ("--checkpoint-every", 100, "--threads", 2)
+    room = json.loads(lab.call("plan", "m.toml", "--json", "--rate", 10, *options).stdout)["disk_bytes"]
+    run = lab.start("run", "m.toml", "--out", "run", *options, "--disk-budget", room)
+    status = run.end()
+    demand("by the run's budget" not in run.log, run.log)
+    assert status == 0
