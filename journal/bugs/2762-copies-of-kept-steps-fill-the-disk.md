@@ -6,6 +6,6 @@
 
 **Cause.** Each copy only had to leave as much room as it took, step after step.
 
-**Fix.** It must also leave three times the room of the run's largest state on that disk. Otherwise the step is named as lacking copies.
+**Fix.** It must also leave the room that the rest of the run needs: see [bug 2763](2763-copies-of-kept-steps-take-the-room-of-the-rest.md). Otherwise the step is named as lacking copies.
 
 **Test.** `KeptSteps.LeaveTheRoomForTheNextSaves`.

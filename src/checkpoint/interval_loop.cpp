@@ -383,7 +383,7 @@ Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
 void IntervalLoop::verify_files() const {
   if (step_ > start_.step) {  // Otherwise the recovery just has.
     verify_states(context_, saver_->needed_states(), start_.close_links);
-    mend_kept_steps(context_, saver_->newest(), false, {}, observer_);
+    mend_kept_steps(context_, saver_->newest(), options_.checkpoints.keep_period, false, {}, observer_);
   }
   start_.record->verify(step_);
   context_.communicator.barrier(Channel::main);
@@ -440,6 +440,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.is_kept = keeps(step_);
+  job.keep_period = options_.checkpoints.keep_period;
   job.totals = simulation_.totals();
   if (context_.rank() == 0) job.history = simulation_.history(step_);
 }

@@ -151,7 +151,8 @@ class Runner {
     if (options_.checkpoints.keep_period > 0 && context.leads()) disk_.make_folder(kept);
     const bool is_due = start.checkpoint && is_kept_step(options_, start.saved);
     if (!is_due && !start.has_kept_folders) return;
-    start.kept = mend_kept_steps(context, start.checkpoint, is_due, recovery_.distrusted, notices);
+    start.kept = mend_kept_steps(context, start.checkpoint, options_.checkpoints.keep_period, is_due,
+                                 recovery_.distrusted, notices);
     // They were mended under their old names.
     std::erase_if(recovery_.distrusted,
                   [&](const Path& file) { return file.native().starts_with(kept.native()); });

@@ -144,6 +144,83 @@ TEST_P(KeptSteps, LeaveTheRoomForTheNextSaves) {
   EXPECT_EQ(finish(2, 1, end).notices, "");
 }
 
+// Bug 2763.
+TEST_P(KeptSteps, LeaveTheRoomForTheStepsThatAreYetToBeKept) {
+  keep(1, 1);
+  fs::remove_all(kept_folder(folder(), 60) / "checkpoints/copies");
+  policy.keep_period = 30;
+  back_up();
+  // Whether the step gets its copies in the first recovery, if so many further steps are to be kept.
+  const auto is_mended = [&](Step further) {
+    put_back();
+    std::optional<bool> is_sound;
+    after_interval = [&](Communicator&, Step) {
+      if (!is_sound) is_sound = listed(0, KeptCondition::lacks_copies).empty();
+    };
+    finish(1, 1, end + 30 * further);
+    after_interval = [](Communicator&, Step) {};
+    return is_sound.value();
+  };
+  for (disk.room = 1000; !is_mended(1);) disk.room += disk.room / 4;
+  EXPECT_FALSE(is_mended(6));
+}
+
+TEST_P(KeptSteps, AreKeptWithoutACopyThatWouldTakeTheRunsRoom) {
+  policy.keep_period = 60;
+  disk.room = 1;
+  store(2, 1);
+  EXPECT_THAT(listed(0, KeptCondition::lacks_copies), ElementsAre(60));
+  disk.room = 1 << 30;
+  policy.keep_period = 0;
+  finish(2, 1, end);
+  EXPECT_THAT(listed(), ElementsAre(60));
+}
+
+// Bug 2763.
+TEST_P(KeptSteps, ShareTheirFilesOnANewDiskToo) {
+  policy.keep_period = 20;
+  store(2, 2);
+  finish(2, 2, end);
+  const auto files = [&] {  // A file with several names counts once.
+    std::vector<Path> distinct;
+    for (const Path& file : files_in(kept_folder(folder(1), 0).parent_path(), ".state")) {
+      const auto is_same = [&](const Path& other) { return fs::equivalent(file, other); };
+      if (std::ranges::none_of(distinct, is_same)) distinct.push_back(file);
+    }
+    return distinct.size();
+  };
+  const std::size_t before = files();
+  fs::remove_all(folder(1));
+  finish(2, 2, end);
+  EXPECT_EQ(files(), before);
+}
+
+// Bug 2764.
+TEST_P(KeptSteps, AreMendedWithoutMeasuringTheRoomForEach) {
+  policy.keep_period = 10;
+  store(2, 1);
+  finish(2, 1, end);
+  const auto measurements = [&] {
+    disk.measurements = 0;
+    finish(2, 1, end);
+    return disk.measurements.load();
+  };
+  const int usual = measurements();
+  for (Step step = 10; step <= end; step += 10)
+    fs::remove_all(kept_folder(folder(), step) / "checkpoints/copies");
+  EXPECT_LE(measurements(), usual + 1);
+  EXPECT_THAT(listed(0, KeptCondition::lacks_copies), IsEmpty());
+}
+
+// Bug 2767.
+TEST_P(KeptSteps, LoseTheDraftsThatAKillHasLeft) {
+  keep(2, 1);
+  const Path draft = kept_files().front().parent_path() / "copy0.state.epoch1.tmp";
+  fs::copy_file(kept_files().front(), draft);
+  finish(2, 1, end);
+  EXPECT_FALSE(fs::exists(draft));
+}
+
 TEST_P(KeptSteps, AreIncompleteWhileTheirFilesCannotBeReadAndLoseNone) {
   keep(2, 2);
   disk.is_broken = [](const Path& path) {

@@ -53,6 +53,43 @@ TEST_P(TakeIn, LeavesTheOtherFolderAsItIsAndDoesNothingTwice) {
   EXPECT_EQ(contents_of(place(1)), before);
 }
 
+// Bug 2765.
+TEST_P(TakeIn, TakesAllElseWhicheverFileOrFolderIsDenied) {
+  finish(3, 3, 60);
+  const auto stored = contents_of(place(0));
+  for (const auto& each : stored) {
+    const Path& denied = each.first;
+    SCOPED_TRACE(denied);
+    fs::remove_all(place(9));
+    bool was_asked = false;
+    disk.before_read = [&](const Path& path) {
+      if (path != denied) return;
+      was_asked = true;
+      throw DiskError("denied");
+    };
+    bool has_told = false;
+    try {
+      take_in(disk, place(9), place(0));
+    } catch (const UnreadFiles&) {
+      has_told = true;
+    }
+    EXPECT_EQ(has_told, was_asked);
+    for (const auto& [file, content] : stored) {
+      if (file.extension() != ".state" && file.extension() != ".spikes") continue;
+      if (file.native().starts_with(denied.native())) continue;
+      EXPECT_TRUE(fs::exists(place(9) / file.lexically_relative(place(0)))) << file;
+    }
+  }
+}
+
+// Bug 2766.
+TEST_P(TakeIn, DoesNotTakeAnErrorOfItsOwnFolderForAnUnreadFile) {
+  finish(3, 3, 60);
+  disk.before_new_folder = [](const Path&) { throw BrokenFile("corrupt"); };
+  EXPECT_THAT([&] { take_in(disk, place(9), place(0)); },
+              testing::AllOf(testing::Throws<BrokenFile>(), testing::Not(testing::Throws<UnreadFiles>())));
+}
+
 TEST_P(TakeIn, BringsAMarkThatHasOnlyItsName) {
   const Path version_one = Path(SPIKEMUX_SOURCE_DIR) / "tests" / "data" / "formats" / "1";
   fs::copy(version_one, place(1), fs::copy_options::recursive);

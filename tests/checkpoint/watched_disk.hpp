@@ -69,8 +69,12 @@ class WatchedDisk final : public Disk {
     disk_->remove(reach(path));
   }
 
-  std::uint64_t free_bytes(const Path& /*folder*/) override { return room; }
+  std::uint64_t free_bytes(const Path& /*folder*/) override {
+    ++measurements;
+    return room;
+  }
 
+  std::atomic<int> measurements = 0;
   std::uint64_t room = ~std::uint64_t{0};
 
  private:

@@ -30,6 +30,7 @@ class NotingDisk final : public Disk {
   bool is_folder(const Path& path) override { return disk_.is_folder(path); }
   bool leads_elsewhere(const Path& path) override { return disk_.leads_elsewhere(path); }
   std::uint64_t free_bytes(const Path& folder) override { return disk_.free_bytes(folder); }
+  std::uint64_t used_bytes(const Path& folder) override { return disk_.used_bytes(folder); }
   bool link(const Path& file, const Path& name) override { return disk_.link(file, name); }
   void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
   void remove(const Path& path) override { disk_.remove(path); }

@@ -7,10 +7,10 @@
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/files/kept_notes.hpp"
-#include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/files/segment.hpp"
 #include "checkpoint/offline/held_checkpoint.hpp"
+#include "checkpoint/offline/source_disk.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -34,7 +34,7 @@ StoredRun verify_part(Disk& disk, const Path& file, const CheckpointId& id, Rank
 
 class Intake {
  public:
-  Intake(Disk& disk, Path folder, Path other, std::optional<StoredRun> run)
+  Intake(SourceDisk& disk, Path folder, Path other, std::optional<StoredRun> run)
       : disk_(disk), folder_(std::move(folder)), other_(std::move(other)), run_(std::move(run)) {}
 
   void take_segments() {
@@ -109,7 +109,11 @@ class Intake {
   TakenIn result() && { return std::move(result_); }
 
  private:
-  bool is_ours(const StoredRun& run) const { return run_ && is_same_run(*run_, run); }
+  /// Where neither folder could tell the run, the first intact file does.
+  bool is_ours(const StoredRun& run) {
+    if (!run_ && !disk_.unread().empty()) run_ = run;
+    return run_ && is_same_run(*run_, run);
+  }
 
   /// `name` is relative to both folders.
   void take(const Path& name, const Check& check) try {
@@ -133,16 +137,17 @@ class Intake {
   void put(const Path& from, const Path& to) {
     const Path unfinished = Path(to) += unfinished_suffix;
     disk_.remove(unfinished);
-    const std::unique_ptr<File> source = disk_.open(from);
+    const std::unique_ptr<File> source = damage_if_broken(from, [&] { return disk_.open(from); });
     if (!source) throw Damage(from, "it is missing");
     if (disk_.link(from, unfinished)) {
-      source->sync();  // Whoever copied it there need not have.
+      // Whoever copied it there need not have synced it.
+      if (const std::unique_ptr<File> linked = disk_.open(unfinished)) linked->sync();
       return disk_.rename(unfinished, to);
     }
     NewFile copy(disk_, to);
     Bytes chunk(1 << 20);
     for (std::uint64_t offset = 0;;) {
-      const std::size_t size = source->read(offset, chunk);
+      const std::size_t size = damage_if_broken(from, [&] { return source->read(offset, chunk); });
       if (size == 0) break;
       write_and_sync_early(copy.file(), offset, ByteView(chunk).first(size));
       offset += size;
@@ -150,7 +155,7 @@ class Intake {
     copy.publish();
   }
 
-  Disk& disk_;
+  SourceDisk& disk_;
   Path folder_;
   Path other_;
   std::optional<StoredRun> run_;
@@ -165,23 +170,24 @@ spikemux::TakenIn spikemux::take_in(Disk& disk, const Path& folder, const Path& 
   NotingDisk noting(disk);
   const std::optional<StoredRun> own = stored_run(noting, folder);
   if (!own && kinship == Kinship::unknown) noting.require_no_failure();
-  // Those of `folder` are replaced if they cannot be read.
-  const auto is_of_other = [&](const Path& path) {
-    return path.native().starts_with(record_in(other).native()) ||
-           path.native().starts_with(checkpoints_in(other).native());
-  };
-  const std::optional<StoredRun> theirs = stored_run(noting, other);
-  if (!theirs) noting.require_no_failure(is_of_other);
+  SourceDisk source(disk, other);
+  const std::optional<StoredRun> theirs = stored_run(source, other);
+  if (!theirs && kinship == Kinship::unknown && !source.unread().empty()) throw BrokenFile(source.unread());
   if (kinship == Kinship::unknown &&
       !(own && theirs && own->digest == theirs->digest && own->id == theirs->id))
     return {};
   if (own && theirs) require_own_run(*own, *theirs, other);
-  Intake intake(noting, folder, other, own ? own : theirs);
-  const std::optional<MarkFile> mark = furthest_mark_file(noting, other, list_record(noting, other));
+  Intake intake(source, folder, other, own ? own : theirs);
+  const std::optional<MarkFile> mark = furthest_mark_file(source, other, list_record(source, other));
   intake.take_segments();
   intake.take_all_states({});
   intake.take_kept_steps();
   if (kinship == Kinship::same_run) intake.take_progress(mark);
-  noting.require_no_failure(is_of_other);
+  if (const std::string errors = source.unread(); !errors.empty()) throw UnreadFiles(errors);
   return std::move(intake).result();
+}
+
+spikemux::StoredSteps spikemux::readable_steps(Disk& disk, const Path& other) {
+  checkpoint::SourceDisk source(disk, other);
+  return stored_steps(source, other);
 }

@@ -17,8 +17,6 @@ std::vector<Transfer> plan_transfers(const Context& context, const Link& state, 
 }
 
 /// All that has files, and the checkpoint itself last.
-}  // namespace
-
 std::vector<Link> states_of(const SavedCheckpoint& saved) {
   std::vector<Link> states = saved.chain.links;
   std::erase_if(states, [](const Link& link) { return link.id.step == 0; });
@@ -26,6 +24,8 @@ std::vector<Link> states_of(const SavedCheckpoint& saved) {
   states.push_back({saved.id});
   return states;
 }
+
+}  // namespace
 
 void mend_fallback(const Context& context, const SavedCheckpoint& older, const std::set<Path>& distrusted) {
   if (context.sites.count() == 1) return;

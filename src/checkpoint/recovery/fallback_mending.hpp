@@ -9,9 +9,6 @@
 
 namespace spikemux::checkpoint {
 
-/// The checkpoint and all that it builds on.
-std::vector<Link> states_of(const SavedCheckpoint& saved);
-
 /// Collective. Also mends what `older` builds on. It leaves out what the disks have no room for, since no
 /// saved step depends on it. Throws Damage.
 void mend_fallback(const Context& context, const SavedCheckpoint& older, const std::set<Path>& distrusted);

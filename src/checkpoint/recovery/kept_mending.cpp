@@ -11,11 +11,11 @@
 #include "checkpoint/files/kept_notes.hpp"
 #include "checkpoint/files/lenient_disk.hpp"
 #include "checkpoint/files/part.hpp"
-#include "checkpoint/recovery/fallback_mending.hpp"
 #include "checkpoint/recovery/missing_copies.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
 #include "checkpoint/saving/keeping.hpp"
 #include "checkpoint/saving/removal.hpp"
+#include "checkpoint/saving/spare_room.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -52,10 +52,15 @@ class KeptStep final : private RunObserver {
     return {};
   }
 
-  /// False if any still lacks a copy.
-  bool add_copies(Version& version, std::uint64_t reserved) const {
+  /// False if any still lacks a copy. `previous` is the folder of a step that has just been mended, or empty.
+  bool add_copies(Version& version, SpareRoom& room, const Path& previous) const {
     bool has_all = true;
-    for (SurveyedState& state : version) has_all = add_copies(state, reserved) && has_all;
+    for (SurveyedState& state : version) {
+      remove_drafts(state.link);
+      if (state.is_link ? state.parts.is_twice_and_apart : state.parts.has_all_copies) continue;
+      has_all = add_copies(state, room) && has_all;
+      if (!previous.empty()) share_files(state.link, previous);
+    }
     return has_all;
   }
 
@@ -130,13 +135,12 @@ class KeptStep final : private RunObserver {
     return {};
   }
 
-  bool add_copies(SurveyedState& state, std::uint64_t reserved) const {
+  bool add_copies(SurveyedState& state, SpareRoom& room) const {
     auto& [link, is_link, parts] = state;
-    if (is_link ? parts.is_twice_and_apart : parts.has_all_copies) return true;
-    if (kept_.sites.count() == 1) return add_copies_on_one_site(link, parts, reserved);
+    if (kept_.sites.count() == 1) return add_copies_on_one_site(link, parts, room);
     const CopyLayout& usual = is_link ? kept_.ring.layout_for(link) : kept_.ring.layout_for(parts.chain);
     const std::optional<MissingCopies> plan = plan_missing_copies(kept_, parts, usual);
-    if (!plan || !have_room(kept_, parts, plan->transfers, reserved)) return false;
+    if (!plan || !take(room, parts, plan->transfers)) return false;
     if (!offer_parts(kept_, link, parts, plan->transfers).empty()) return false;
     // Otherwise each change of the list would add to the room that it takes.
     if (!holds_anywhere(kept_.communicator, Channel::main, disk_.has_refused()))
@@ -144,10 +148,10 @@ class KeptStep final : private RunObserver {
     return true;
   }
 
-  bool add_copies_on_one_site(const Link& link, const PartSurvey& parts, std::uint64_t reserved) const {
+  bool add_copies_on_one_site(const Link& link, const PartSurvey& parts, SpareRoom& room) const {
     std::vector<Transfer> transfers;
     for (const auto [part, supplier] : parts.lone) transfers.push_back({part, supplier, supplier});
-    if (!have_room(kept_, parts, transfers, reserved)) return false;
+    if (!take(room, parts, transfers)) return false;
     bool has_failed = false;
     for (const auto [part, supplier] : parts.lone) try {
         if (supplier == kept_.rank()) keep_anchor_twice(kept_, link.id, part, link.kind());
@@ -157,6 +161,45 @@ class KeptStep final : private RunObserver {
         has_failed = true;
       }
     return !holds_anywhere(kept_.communicator, Channel::main, has_failed);
+  }
+
+  bool take(SpareRoom& room, const PartSurvey& parts, std::span<const Transfer> transfers) const {
+    const std::uint64_t bytes = arriving_bytes(kept_, parts, transfers);
+    return !holds_anywhere(kept_.communicator, Channel::main, kept_.leads() && !room.take(bytes));
+  }
+
+  /// Those that a kill has left.
+  void remove_drafts(const Link& link) const {
+    if (!kept_.leads()) return;
+    for (const Path& states : states_and_copies_in(kept_.folder, link.kind())) {
+      const Path folder = states / link.id.name();
+      for (const std::string& name : list_unless_broken(disk_, folder)) {
+        if (writer_of_unfinished(name, link.id).value_or(kept_.epoch) < kept_.epoch)
+          discard(disk_, folder / name);
+      }
+    }
+  }
+
+  /// Steps that build on the same state hold it by second names, so its new copies take their room once too.
+  void share_files(const Link& link, const Path& previous) const {
+    if (!kept_.leads()) return;
+    for (const Path& states : states_and_copies_in({}, link.kind())) {
+      const Path place = states / link.id.name();
+      for (const PartName& name : parse_all<PartName>(list_unless_broken(disk_, kept_.folder / place)))
+        replace_by_link(kept_.folder / place / name.name(), previous / place / name.name());
+    }
+  }
+
+  void replace_by_link(const Path& file, const Path& same) const try {
+    if (distrusted_.contains(same)) return;
+    PartReader(disk_, same).verify();
+    const Path draft = (Path(file) += writer_tag(kept_.epoch)) += unfinished_suffix;
+    if (!disk_.link(same, draft)) return;
+    disk_.rename(draft, file);
+    discard(disk_, draft);  // It stays if both were one file already.
+    disk_.sync_folder(file.parent_path());
+  } catch (const Damage&) {      // The other step lacks it.
+  } catch (const BrokenFile&) {  // The disk has noted it.
   }
 
   /// The file that stands in for one may have another name, or lie on another disk.
@@ -187,8 +230,12 @@ struct NotedStep {
 
 class KeptMending {
  public:
-  KeptMending(const Context& context, const std::set<Path>& distrusted, RunObserver& observer)
-      : context_(context), distrusted_(distrusted), observer_(observer), disk_(context.disk) {}
+  KeptMending(const Context& context, SpareRoom room, const std::set<Path>& distrusted, RunObserver& observer)
+      : context_(context),
+        room_(std::move(room)),
+        distrusted_(distrusted),
+        observer_(observer),
+        disk_(context.disk) {}
 
   /// Collective. The steps that have a folder on any disk, each with the worst of its notes.
   std::map<Step, KeptCondition> list_steps() {
@@ -233,8 +280,8 @@ class KeptMending {
       return false;
     }
     list_on_this_disk(step);
-    if (!reserved_) reserved_ = room_for_saves(newest);
-    const bool has_copies = kept.add_copies(version, *reserved_);
+    const bool has_copies = kept.add_copies(version, room_, previous_);
+    previous_ = kept_folder(context_.folder, step);
     const std::string refusal = any_text_of_all(context_.communicator, disk_.take_refusal());
     if (has_copies && refusal.empty()) {
       kept.remove_all_but(version);
@@ -248,20 +295,6 @@ class KeptMending {
   }
 
  private:
-  /// What the run's next saves need on this disk: two more of its largest state, and one for the record's
-  /// growth. A kept step's copy must not stop the run.
-  std::uint64_t room_for_saves(const std::optional<SavedCheckpoint>& newest) {
-    if (!newest || !context_.leads()) return 0;
-    std::uint64_t largest = 0;
-    for (const Link& state : states_of(*newest)) {
-      std::uint64_t bytes = 0;
-      for (const Path& states : states_and_copies_in(context_.folder, state.kind()))
-        bytes += context_.disk.used_bytes(states / state.id.name());
-      largest = std::max(largest, bytes);
-    }
-    return 3 * largest;
-  }
-
   const Context& lenient_context(Path folder) {
     if (!lenient_) {
       lenient_.emplace(Context{context_.communicator,
@@ -325,11 +358,12 @@ class KeptMending {
   }
 
   const Context& context_;
+  SpareRoom room_;
   const std::set<Path>& distrusted_;
   RunObserver& observer_;
   LenientDisk disk_;
   std::optional<Context> lenient_;  // on `disk_`, and in the folder of the step at hand
-  std::optional<std::uint64_t> reserved_;
+  Path previous_;
   std::optional<KeptNotes> notes_;  // a leader's
 };
 
@@ -341,8 +375,9 @@ bool has_kept_folders(const Context& context) {
 }
 
 std::vector<Step> mend_kept_steps(const Context& context, const std::optional<SavedCheckpoint>& newest,
-                                  bool is_due, const std::set<Path>& distrusted, RunObserver& observer) {
-  KeptMending mending(context, distrusted, observer);
+                                  Step keep_period, bool is_due, const std::set<Path>& distrusted,
+                                  RunObserver& observer) {
+  KeptMending mending(context, SpareRoom(context, newest, keep_period), distrusted, observer);
   std::map<Step, KeptCondition> steps = mending.list_steps();
   if (is_due) steps.emplace(newest.value().id.step, KeptCondition::incomplete);
   std::vector<Step> usable;

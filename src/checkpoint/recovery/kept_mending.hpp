@@ -15,6 +15,7 @@ bool has_kept_folders(const Context& context);
 /// checkpoint, so that is completed, and begun if it `is_due`. Returns the steps that a branch can begin at,
 /// ascending. Throws Damage.
 std::vector<Step> mend_kept_steps(const Context& context, const std::optional<SavedCheckpoint>& newest,
-                                  bool is_due, const std::set<Path>& distrusted, RunObserver& observer);
+                                  Step keep_period, bool is_due, const std::set<Path>& distrusted,
+                                  RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

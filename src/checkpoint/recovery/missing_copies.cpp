@@ -67,16 +67,18 @@ bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurv
   return offer_parts(context, {id}, parts, std::move(plan->transfers)).empty();
 }
 
-bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers,
-               std::uint64_t reserved) {
+std::uint64_t arriving_bytes(const Context& context, const PartSurvey& parts,
+                             std::span<const Transfer> transfers) {
   std::vector<std::uint64_t> bytes(context.sites.count());
   for (const auto [part, from, to] : transfers) {
     if (from == context.rank()) bytes[context.sites.of(to)] += supplied_bytes(context.disk, parts, part);
   }
-  bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::sum);
-  const std::uint64_t own = bytes[context.site()];
-  const bool is_short =
-      context.leads() && own > 0 && context.disk.free_bytes(context.folder) < own + std::max(own, reserved);
+  return all_reduce(context.communicator, Channel::main, bytes, Reduction::sum)[context.site()];
+}
+
+bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers) {
+  const std::uint64_t own = arriving_bytes(context, parts, transfers);
+  const bool is_short = context.leads() && own > 0 && context.disk.free_bytes(context.folder) < 2 * own;
   return !holds_anywhere(context.communicator, Channel::main, is_short);
 }
 

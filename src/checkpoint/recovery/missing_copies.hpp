@@ -21,9 +21,11 @@ std::optional<MissingCopies> plan_missing_copies(const Context& context, const P
 /// files in one rack, or if a disk refuses a file. It removes nothing. Throws Damage.
 bool add_missing_copies(const Context& context, const CheckpointId& id, PartSurvey parts);
 
-/// Collective. The files must leave as much room as they take, and what the disk's leader gives as
-/// `reserved`. Throws Damage.
-bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers,
-               std::uint64_t reserved = 0);
+/// Collective. What the transfers bring to this disk. Throws Damage.
+std::uint64_t arriving_bytes(const Context& context, const PartSurvey& parts,
+                             std::span<const Transfer> transfers);
+
+/// Collective. The files must leave as much room as they take. Throws Damage.
+bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers);
 
 }  // namespace spikemux::checkpoint

@@ -11,6 +11,7 @@
 #include "checkpoint/files/noting_disk.hpp"
 #include "checkpoint/files/part.hpp"
 #include "checkpoint/saving/anchor_copy.hpp"
+#include "checkpoint/saving/spare_room.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -139,16 +140,21 @@ KeptCondition keep_states(const Context& context, const SavedCheckpoint& saved) 
   return worst;
 }
 
-void keep_for_good(const Context& context, const SavedCheckpoint& saved) {
+void keep_for_good(const Context& context, const SavedCheckpoint& saved, Step keep_period) {
   std::optional<KeptNotes> notes;
   if (context.leads()) {
     throw_if_overtaken(context);
     notes.emplace(context.disk, context.folder).set(saved.id.step, KeptCondition::incomplete);
   }
-  if (context.has_shared_site()) context.communicator.barrier(checkpoint_channel);
+  const bool is_alone = context.sites.count() == 1;
+  bool lacks_room = is_alone && context.leads() &&
+                    !SpareRoom(context, saved, keep_period).take(bytes_of_state(context, {saved.id}));
+  // No folder may be made before its note.
+  if (context.has_shared_site())
+    lacks_room = holds_anywhere(context.communicator, checkpoint_channel, lacks_room);
   KeptCondition own = keep_states(context, saved);
-  if (context.sites.count() == 1 && own != KeptCondition::incomplete)
-    own = std::max(own, copy_own_part(context, saved.id));
+  if (is_alone && own != KeptCondition::incomplete)
+    own = std::max(own, lacks_room ? KeptCondition::lacks_copies : copy_own_part(context, saved.id));
   const std::uint64_t worst = all_reduce(context.communicator, checkpoint_channel,
                                          {static_cast<std::uint64_t>(own)}, Reduction::max)[0];
   if (notes) notes->set(saved.id.step, static_cast<KeptCondition>(worst));

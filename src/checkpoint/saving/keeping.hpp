@@ -12,7 +12,7 @@ bool is_kept_step(const RunOptions& options, Step step);
 
 /// Collective, on checkpoint_channel, for a checkpoint that all have just stored, and before its mark. Until
 /// all have their files and copies, each disk notes the step as incomplete. Throws Damage.
-void keep_for_good(const Context& context, const SavedCheckpoint& saved);
+void keep_for_good(const Context& context, const SavedCheckpoint& saved, Step keep_period);
 
 /// On all processes: only gives the second names. Returns how this process's share of them has fared.
 KeptCondition keep_states(const Context& context, const SavedCheckpoint& saved);

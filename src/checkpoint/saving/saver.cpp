@@ -300,7 +300,7 @@ void Saver::commit(Commit commit) {
 
   const Counts counts = sum_over_processes(context_, commit.counts);
   // All have their files by now. A step that cannot be kept is not saved either.
-  if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, {}, chain});
+  if (stored && job.is_kept) keep_for_good(context_, {*stored, is_brief, anchor, {}, chain}, job.keep_period);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
   declare_saved(context_, mark, record_, holders, stored ? std::optional(job.history) : std::nullopt,

@@ -31,6 +31,7 @@ struct SaveJob {
   Chain chain = {};                        ///< That which ends with the `link`.
   Totals totals = {};                      ///< Since the epoch began.
   Digest history = 0;                      ///< On rank 0, with a `part`: Simulation::history().
+  Step keep_period = 0;                    ///< That of the policy.
   bool sends_link_apart = false;           ///< The `part` does not build on the `link`.
   bool ends_run = false;
   bool finishes = false;       ///< That end is no stop, so the first site must get all of the record.

@@ -207,6 +207,21 @@ def test_a_part_that_cannot_be_read_in_any_folder_is_given_up_only_on_request(la
     lab.check()
 
 
+@pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can read anything")
+@pytest.mark.parametrize(
+    ("denied", "taken"), [("record", "checkpoints/step*/*"), ("checkpoints", "record/*.spikes")]
+)
+def test_a_folder_that_cannot_be_listed_leaves_nothing_else_behind(lab, denied, taken):
+    other = leave(lab, stays=2) / "warm0"
+    names = {file.relative_to(other) for file in other.glob(taken)}
+    (other / denied).chmod(0o300)
+    lab.callback((other / denied).chmod, 0o755)
+    plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
+    assert lab.start("gather", "run", other, through=plain).end() == 3
+    assert names and all((lab.path / "run" / name).exists() for name in names)
+    assert lab.start("gather", "run", other, "--accept-lost-steps", through=plain).end() == 0
+
+
 @pytest.mark.parametrize("harm", ["damaged", "missing"])
 def test_the_model_is_mended_from_the_other_folders(lab, harm):
     left = leave(lab, stays=2)

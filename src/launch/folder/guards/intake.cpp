@@ -49,13 +49,19 @@ std::optional<Manifest> any_manifest_in(const Path& folder) {
 }
 
 /// The last step that is saved or recorded, and the last saved one.
-std::pair<Step, Step> steps_in(const Path& folder) {
-  const StoredSteps steps = stored_steps(*make_system_disk(), folder);
+std::pair<Step, Step> steps_of(const StoredSteps& steps) {
   return {std::max(steps.saved, steps.recorded), steps.saved};
 }
 
-auto progress_in(const Path& folder, const Manifest& manifest) {
-  return std::pair(steps_in(folder), manifest.revision);
+std::pair<Step, Step> steps_in(const Path& folder) {
+  return steps_of(stored_steps(*make_system_disk(), folder));
+}
+
+/// As far as the other's files can be read. take_in() tells of those that cannot.
+bool is_ahead(const OtherFolder& other, const Path& folder) {
+  if (!other.manifest) return false;
+  return std::pair(steps_of(readable_steps(*make_system_disk(), other.path)), other.manifest->revision) >
+         std::pair(steps_in(folder), read_manifest(folder).value().revision);
 }
 
 /// Before the files, whose steps may lie beyond the earlier duration.
@@ -134,8 +140,7 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
     unread.emplace_back(failure.what());
   }
   const Outdated outdated = refuse_other_history(folder, other);
-  const bool was_ahead = other.manifest && progress_in(other.path, *other.manifest) >
-                                               progress_in(folder, read_manifest(folder).value());
+  const bool was_ahead = is_ahead(other, folder);
   if (other.manifest) take_verdict(folder, *other.manifest, disk);
   if (was_ahead) take_options(folder, other, disk);
   if (other.manifest)
@@ -143,7 +148,7 @@ void take_in_one(const Path& folder, const OtherFolder& other, Disk& disk, std::
   TakenIn taken;
   try {
     taken = take_in(disk, folder, other.path, other.manifest ? Kinship::same_run : Kinship::unknown);
-  } catch (const BrokenFile& error) {
+  } catch (const UnreadFiles& error) {
     if (!other.manifest) throw;  // Its log has not been taken.
     return unread.push_back(error.what());
   }
