@@ -2,7 +2,7 @@
 
 **Found** by a model that tested the changes for 0.11.0 and had not written them. Release 0.10.0 has it too.
 
-**How it shows.** It takes three faults: old disks, a replaced witness that is mounted again, and pointers that cannot be read. `resume` then goes back to the old step without a word.
+**How it shows.** It takes three faults: old disks, a replaced witness that is mounted again, and pointers that cannot be read. `resume` or `branch` then goes back to the old step without a word.
 
 **Cause.** A failed look refuses a start only if its disks name no witness.
 

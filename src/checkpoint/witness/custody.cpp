@@ -22,11 +22,6 @@ std::string normal_address(const std::string& address) {
 /// For a place that the run can do without.
 constexpr Duration longest_side_call = std::chrono::seconds(10);
 
-/// Users may share a place, and each must be able to write their own pointers.
-std::string pointers_in(const std::string& place) {
-  return fmt::format("{}{}{}{}", place, place.ends_with('/') ? "" : "/", pointer_folder_prefix, geteuid());
-}
-
 [[noreturn]] void refuse_blind_start(const std::string& why) {
   throw InputError(fmt::format(
       "cannot tell whether the run has gone further on other disks: {}; mend that, or if it has not, "
@@ -240,6 +235,10 @@ WitnessLine& Custody::line_to(const WitnessName& name) {
       .try_emplace({name.address, name.key}, communicator_.scheduler(), name,
                    open_named(options_.witness, name))
       .first->second;
+}
+
+std::string pointers_in(const std::string& place) {
+  return fmt::format("{}{}{}{}", place, place.ends_with('/') ? "" : "/", pointer_folder_prefix, geteuid());
 }
 
 std::unique_ptr<Witness> open_named(const WitnessOptions& options, const WitnessName& name) {

@@ -89,6 +89,9 @@ class Custody {
   std::string lost_;
 };
 
+/// Users may share a place, and each must be able to write their own pointers.
+std::string pointers_in(const std::string& place);
+
 /// Throws InputError if this program cannot.
 std::unique_ptr<Witness> open_named(const WitnessOptions& options, const WitnessName& name);
 

@@ -1,5 +1,6 @@
 #include "spikemux/witnessed_step.hpp"
 
+#include "checkpoint/witness/custody.hpp"
 #include "checkpoint/witness/witness_record.hpp"
 
 spikemux::Step spikemux::witnessed_step(WitnessName name, const decltype(WitnessOptions::open)& open) {
@@ -13,4 +14,22 @@ spikemux::Step spikemux::witnessed_step(WitnessName name, const decltype(Witness
     name = *record->moved_to;
   }
   throw WitnessAway("the records in " + name.address + " lead in a circle");
+}
+
+std::optional<spikemux::WitnessName> spikemux::pointed_witness(const WitnessOptions& options,
+                                                               std::uint64_t id, Epoch known) {
+  std::optional<WitnessName> newest;
+  for (const Path& place : options.candidates) {
+    try {
+      const auto entry = open_folder_witness(checkpoint::pointers_in(place), options.pointer_key)->look();
+      const auto pointer =
+          entry ? checkpoint::WitnessRecord::from_bytes(entry->content, options.pointer_key) : std::nullopt;
+      if (!pointer || !pointer->moved_to || pointer->claim != id || pointer->epoch <= known) continue;
+      known = pointer->epoch;
+      newest = pointer->moved_to;
+    } catch (const WitnessAway&) {
+      continue;
+    }
+  }
+  return newest;
 }

@@ -139,6 +139,9 @@ def test_a_disk_from_before_the_witness_does_not_go_back_alone(lab, by_earlier_r
     shutil.rmtree(lab.path / "run")
     (lab.path / "image").rename(lab.path / "run")
     expect_kept_steps([lab.start("resume", "run", "--duration", 70)], 400)
+    assert (
+        "its witness says" in lab.call("branch", "run", "--out", "branch", "--duration", 70, expect=2).stderr
+    )
 
 
 def test_a_job_whose_run_and_record_were_removed_says_how_to_begin_anew(lab):
@@ -172,11 +175,11 @@ def test_old_disks_do_not_believe_a_witness_that_was_replaced(lab):
     expect_kept_steps(resume_all(old_disks_with_a_replaced_witness(lab), "--duration", 70), 400)
 
 
-@open_bug(2787, "`branch` does not follow the pointer")
 def test_nor_does_a_branch_from_them(lab):
     old_disks_with_a_replaced_witness(lab)
-    branch = lab.start("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
-    demand(branch.end() == 2, branch.log)
+    branch = ("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
+    assert "saved up to step 400" in lab.call(*branch, expect=2).stderr
+    lab.call(*branch, LOST_STEPS)
 
 
 @open_bug(2788, "disks that name a witness take an unreadable pointer for none")

@@ -17,6 +17,7 @@
 #include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/files/spares.hpp"
+#include "launch/start/session/witness_choice.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/status/run_status.hpp"
@@ -152,7 +153,8 @@ bool is_origin(const Request& request, const std::optional<Manifest>& there, con
 /// 0 if the origin has no witness. A copy of a run can be branched where its witness is out of reach, unless
 /// its machine may have been evicted.
 Step step_by_witness_of(const Path& folder, const Manifest& manifest, const Request& request) {
-  const std::optional<WitnessName> witness = stored_steps(*make_system_disk(), folder).witness;
+  const std::optional<WitnessName> witness =
+      witness_of_origin(request, folder, manifest, stored_steps(*make_system_disk(), folder));
   try {
     return witness ? witnessed_step(*witness, witness_opener(request.named_witness())) : 0;
   } catch (const WitnessAway& away) {

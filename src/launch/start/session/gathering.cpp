@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launch/conversion/judgement.hpp"
+#include "launch/start/session/witness_choice.hpp"
 #include "launch/status/console.hpp"
 #include "launch/witness/open_witness.hpp"
 #include "spikemux/record.hpp"
@@ -12,7 +13,8 @@
 
 namespace spikemux::launch {
 
-OriginState survey_origin(const Path& origin, Rank members, const std::string& named_witness) {
+OriginState survey_origin(const Request& request, const Path& origin, Rank members,
+                          const std::string& named_witness) {
   OriginState state{.folder = absolute(origin).string()};
   try {
     const std::optional<Manifest> manifest = readable_manifest(origin);
@@ -21,8 +23,10 @@ OriginState survey_origin(const Path& origin, Rank members, const std::string& n
     if (steps.epoch != 0) state.saved = steps.saved;
     state.is_only_disk = steps.disks == 1;
     state.epoch = steps.epoch;
-    if (manifest && settings_from(manifest->options).evict_after && steps.witness)
-      state.witnessed = witnessed_step(*steps.witness, witness_opener(named_witness));
+    if (manifest && settings_from(manifest->options).evict_after) {
+      if (const auto witness = witness_of_origin(request, origin, *manifest, steps))
+        state.witnessed = witnessed_step(*witness, witness_opener(named_witness));
+    }
   } catch (const WitnessAway&) {  // The branch command has told of that.
   } catch (const Error& error) {
     if (members == 1) throw;

@@ -2,12 +2,14 @@
 // ranks to judge, with the run's witness.
 #pragma once
 
+#include "launch/start/session/request.hpp"
 #include "launch/start/session/terms.hpp"
 
 namespace spikemux::launch {
 
 /// A folder that cannot be read counts as absent, if other `members` may make up for it.
-OriginState survey_origin(const Path& origin, Rank members, const std::string& named_witness);
+OriginState survey_origin(const Request& request, const Path& origin, Rank members,
+                          const std::string& named_witness);
 
 class Gathering {
  public:

@@ -110,7 +110,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport, MemberSta
       return ending;
     }
     startup.wait_for_terms(
-        [&](const Path& origin) { return survey_origin(origin, group_.members, named_witness_); },
+        [&](const Path& origin) { return survey_origin(request_, origin, group_.members, named_witness_); },
         [&](const Terms& terms) { stay_outside(startup, terms); });
     lock_probe_.reset();
     take_terms(startup);
@@ -139,7 +139,7 @@ void Session::stay_outside(Startup& startup, const Terms& terms) {
 FolderState Session::survey_folder() {
   OriginState origin{.lacks_command = !stored_};
   if (const Path path = origin_to_judge(); !path.empty()) {
-    origin = survey_origin(path, group_.members, named_witness_);
+    origin = survey_origin(request_, path, group_.members, named_witness_);
     origin.is_resumed = !wanted_ || !found_no_run_;
     // In a shared folder it finds another's run.json, but `branch` would have left it a machine file too.
     origin.lacks_command = !request_.origin && group_.role == Role::launcher && group_.members > 1 &&

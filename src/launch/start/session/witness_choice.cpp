@@ -6,6 +6,7 @@
 #include "launch/folder/checks/identity.hpp"
 #include "launch/system/files.hpp"
 #include "launch/witness/open_witness.hpp"
+#include "spikemux/witnessed_step.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -35,6 +36,10 @@ std::vector<Path> distinct(std::initializer_list<Path> given) {
   return folders;
 }
 
+std::vector<Path> default_places(const Request& request) {
+  return distinct({secrets_folder(request), jobs_folder(), path_in_variable("HOME")});
+}
+
 /// From all that the run's first command fixes. Without --from-step, that leaves a branch's first step open.
 std::uint64_t pointer_key(const Path& folder, Manifest run) {
   if (run.origin && !run.names_first_step) run.origin->step = 0;
@@ -53,14 +58,21 @@ WitnessOptions witness_options(const Request& request, const Manifest& run, cons
   if (is_new && Path(settings.witness).is_absolute() && !is_a_folder(settings.witness))
     throw InputError("--witness " + settings.witness + " is no folder; make or mount it first");
   options.address = settings.witness;
-  const Path home = path_in_variable("HOME");
-  options.candidates = distinct({secrets_folder(request), jobs_folder(), home});
+  options.candidates = default_places(request);
   options.pointer_key = pointer_key(request.folder, run);
-  options.pointer_places = distinct({secrets_folder(request), home});
+  options.pointer_places = distinct({secrets_folder(request), path_in_variable("HOME")});
   std::erase(options.pointer_places, plain_absolute(request.folder));
   // A stored --evict-after does nothing under mpirun or srun.
   options.is_required = settings.evict_after && !request.host_options.hosts.empty();
   return options;
+}
+
+std::optional<WitnessName> witness_of_origin(const Request& request, const Path& folder, const Manifest& run,
+                                             const StoredSteps& steps) {
+  WitnessOptions options{.candidates = default_places(request), .pointer_key = pointer_key(folder, run)};
+  if (const Path named = request.named_witness(); named.is_absolute()) options.candidates.push_back(named);
+  const std::optional<WitnessName> pointed = pointed_witness(options, run.run, steps.epoch);
+  return pointed ? pointed : steps.witness;
 }
 
 }  // namespace spikemux::launch

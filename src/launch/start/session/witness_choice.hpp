@@ -3,6 +3,7 @@
 
 #include "launch/folder/files/manifest.hpp"
 #include "launch/start/session/request.hpp"
+#include "spikemux/record.hpp"
 #include "spikemux/witness.hpp"
 
 namespace spikemux::launch {
@@ -11,5 +12,9 @@ namespace spikemux::launch {
 /// witness that the folder names. Throws InputError for a bad address.
 WitnessOptions witness_options(const Request& request, const Manifest& run, const Settings& settings,
                                const std::string& stored);
+
+/// The one that the origin's `steps` name, unless a pointer is newer than they are.
+std::optional<WitnessName> witness_of_origin(const Request& request, const Path& folder, const Manifest& run,
+                                             const StoredSteps& steps);
 
 }  // namespace spikemux::launch
