@@ -10,15 +10,15 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 141 |
-| [Disk space](#disk-space) | 3 | 34 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 146 |
+| [Disk space](#disk-space) | 6 | 38 |
 | [Earlier releases](#earlier-releases) | 0 | 60 |
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
 | [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
-| [PyNEST scripts](#pynest-scripts) | 5 | 294 |
+| [PyNEST scripts](#pynest-scripts) | 7 | 294 |
 | [Reading results](#reading-results) | 1 | 57 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 140 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
 | [Starting and failing machines](#starting-and-failing-machines) | 4 | 124 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -271,12 +271,20 @@ Older files say *host* both for a machine and for an application of the library.
 - [2683](2683-gather-of-a-live-folder-spoils-a-backup.md) `gather` from a live folder spoils a good backup
 - [2694](2694-two-lost-disks-during-a-refill.md) two lost disks during a refill cost all saved steps
 - [2762](2762-copies-of-kept-steps-fill-the-disk.md) new copies of kept steps filled the disks, and the run could not save again
+- [2763](2763-copies-of-kept-steps-take-the-room-of-the-rest.md) copies of kept steps took the room that the rest of the run needed
+- [2764](2764-a-budget-makes-the-mending-quadratic.md) with a budget, the mending of kept steps took quadratic time
+- [2765](2765-gather-gives-up-at-one-unreadable-file.md) `gather` gave up at one file or folder that it could not read
+- [2766](2766-gather-takes-its-own-error-for-an-unread-file.md) `gather` took an error of its own folder for an unread file
+- [2767](2767-a-draft-stays-in-a-kept-step.md) a kill left a draft in a kept step for good
 
 ## Disk space
 
 - [615](615-uneven-slices-fill-the-disk.md) **Open:** uneven slices fill a disk that has the stated room
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
 - [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
+- [2844](2844-a-focal-input-outgrows-the-plan.md) **Open:** a focal input on a sheet outgrows the plan
+- [2845](2845-a-volley-before-each-save.md) **Open:** a volley just before each save outgrows the plan
+- [2846](2846-an-earlier-releases-weights-digest-is-lost.md) **Open:** a repeated command erases an earlier release's `weights_digest`
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
 - [267](267-three-bases.md) a run needed room for three bases
@@ -311,6 +319,10 @@ Older files say *host* both for a machine and for an application of the library.
 - [2628](2628-each-hard-link-counts-in-full.md) a budget counts each hard link of a kept step in full
 - [2630](2630-a-refilled-first-disk-breaks-the-budget.md) a refilled first disk breaks a budget that fits
 - [2631](2631-a-recovery-writes-beyond-the-budget.md) a recovery writes beyond the budget
+- [2840](2840-shares-move-a-whole-read-out-neuron.md) shares move a whole read-out neuron
+- [2841](2841-an-old-disk-after-a-kill-in-a-save.md) an old disk breaks the budget after a kill in a save
+- [2842](2842-a-run-in-legs-outgrows-the-plan.md) a run in legs outgrows the plan
+- [2843](2843-a-sampler-on-a-spatial-outdegree.md) a sampler on the targets of a spatial `fixed_outdegree` outgrows the plan
 
 ## Earlier releases
 
@@ -565,6 +577,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [2621](2621-a-scripts-recovery-grows-with-its-age.md) **Open:** a script's recovery grows with its age
 - [2800](2800-a-reward-within-a-sources-slice.md) **Open:** a reward in the slice of a source's spike acts a little later than in NEST
 - [2801](2801-a-pairing-that-nest-forgets.md) **Open:** a dopamine pairing counts twice where NEST has forgotten the spike
+- [2860](2860-a-plain-job-repeats-the-steps-of-a-side-folder.md) **Open:** a plain later job repeats the steps that a side folder has saved
+- [2861](2861-a-full-disk-empties-a-file-in-a-closed-folder.md) **Open:** a full disk empties a recorder's file in a folder that cannot be written
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -1063,6 +1077,14 @@ Older files say *host* both for a machine and for an application of the library.
 - [2670](2670-etcd-works-with-etcdctl-but-not-with-a-run.md) an etcd that serves `etcdctl` makes a run wait for an hour
 - [2685](2685-a-backup-over-the-witness-revives-sleepers.md) a backup that is copied over the witness lets replaced machines go on
 - [2780](2780-a-foreign-folder-names-machines-and-a-secret.md) another user's folder chooses the machines to call, and the secret
+- [2782](2782-a-dead-connection-to-etcd-is-kept.md) a dead connection to etcd is kept
+- [2783](2783-a-late-spare-removes-the-report.md) a late spare removes a finished run's report
+- [2784](2784-another-run-hides-a-jobs-record.md) another run of its path hides a job's record
+- [2785](2785-two-branch-jobs-share-a-record.md) two branch jobs of one path share a record
+- [2786](2786-a-backup-ends-a-run-with-a-new-witness.md) a restored backup ends a run that has a new witness
+- [2787](2787-branch-does-not-follow-the-pointer.md) `branch` does not follow the pointer
+- [2788](2788-old-disks-take-an-unreadable-pointer-for-none.md) old disks take an unreadable pointer for none
+- [2789](2789-a-crashed-save-on-one-disk-bars-a-branch.md) a crashed save on one disk bars a branch
 
 ## Slurm and MPI
 
