@@ -18,7 +18,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
 | [PyNEST scripts](#pynest-scripts) | 7 | 294 |
 | [Reading results](#reading-results) | 1 | 57 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 0 | 148 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 147 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
 | [Starting and failing machines](#starting-and-failing-machines) | 4 | 124 |
 | [The Python package](#the-python-package) | 0 | 22 |
@@ -937,6 +937,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Replaced machines and backups
 
+- [2788](2788-old-disks-take-an-unreadable-pointer-for-none.md) **Open:** old disks take an unreadable pointer for none
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -1083,7 +1084,6 @@ Older files say *host* both for a machine and for an application of the library.
 - [2785](2785-two-branch-jobs-share-a-record.md) two branch jobs of one path share a record
 - [2786](2786-a-backup-ends-a-run-with-a-new-witness.md) a restored backup ends a run that has a new witness
 - [2787](2787-branch-does-not-follow-the-pointer.md) `branch` does not follow the pointer
-- [2788](2788-old-disks-take-an-unreadable-pointer-for-none.md) old disks take an unreadable pointer for none
 - [2789](2789-a-crashed-save-on-one-disk-bars-a-branch.md) a crashed save on one disk bars a branch
 
 ## Slurm and MPI
