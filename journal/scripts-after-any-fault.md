@@ -48,7 +48,8 @@ The first attempt gave the other machines the log only in the second epoch. A ma
 
 ## The answers
 
-The first rank stores events also when no script listens. It writes `answers.log` and a spare through `ChangeFile`, as it does the log, and so through `Disk`. Both are written anew at each start, since a failed sync may have left them only in memory.
+The first rank stores events also when no script listens. It writes `answers.log` and a spare through `ChangeFile`, as it does the log, and so through `Disk`. Both are written anew at each start, since a failed sync may have left them only in memory. Each goes before its draft is written, [to need no more room](bugs/2744-a-restart-needed-room-for-a-third-copy.md).
+An answer holds [the checksum of the changes that it rests on](bugs/2748-the-answer-to-an-earlier-change.md), since a job with another first machine may take those back.
 
 They can be a hundred times the record, so only one other machine gets a copy, and not all as for the log. It is the one farthest along the list that does not see the first machine's file, in another rack if racks are named.
 The copy ends with the last events, since later answers depend on changes that a later job may take back.

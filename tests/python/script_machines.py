@@ -65,8 +65,8 @@ def wait_until(condition):
 
 
 class Machines(contextlib.ExitStack):
-    def __init__(self, folder, text, count, *options, late=()):
-        """The first has two ranks. Those that are `late` wait for `start`."""
+    def __init__(self, folder, text, count, *options, late=(), order=None):
+        """The first has two ranks. Those that are `late` wait for `start`. `order` numbers their folders."""
         super().__init__()
         self._folder, self._options = folder, options
         (folder / "script.py").write_text(text)
@@ -74,7 +74,7 @@ class Machines(contextlib.ExitStack):
         (folder / "secret").write_text("the secret of this test\n")
         self.secret = folder / "secret"
         self.hosts = [f"127.0.0.1:{reserve_ports(5, self)}" for _ in range(count)]
-        self.folders = [folder / f"machine-{index}" for index in range(count)]
+        self.folders = [folder / f"machine-{index}" for index in order or range(count)]
         self.commands = {}
         self.callback(self._show_errors)
         for index, own in enumerate(self.folders):

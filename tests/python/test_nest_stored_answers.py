@@ -92,3 +92,19 @@ def test_gather_takes_them_in(good, tmp_path):
     runs = [own / "kept/run-1" for own in machines.folders]
     call("gather", runs[2], runs[1])
     assert job(SWEEP, machines.folders[2]).stdout == good[0] and first_step(runs[2]) >= 1400
+
+
+def test_a_later_job_needs_no_room_for_a_third_copy(tmp_path):
+    counting = """
+import threading
+def count():
+    until(lambda: os.path.lexists("sync.reached"))
+    print("copies", len(glob.glob("kept/run-1/answers.log*")), flush=True)
+    os.unlink("sync")
+threading.Thread(target=count).start()
+"""
+    job(SWEEP, tmp_path, {"0 2": "sys.exit()"})
+    (tmp_path / "sync").symlink_to("answers.log.")
+    with gates_in(tmp_path):
+        later = job(SWEEP, tmp_path, {"0 0": counting, "0 3": "sys.exit()"})
+    assert later.returncode == 0 and "copies 2\n" in later.stdout

@@ -216,3 +216,27 @@ def test_a_longer_tau_plus_begins_a_folder_without_the_earlier_reads(tmp_path):
     assert (again.returncode, again.stdout) == (0, first.stdout)
     reads = [(tmp_path / f"kept/run-{each}/answers.log").read_bytes().count(b"V_m") for each in (1, 2)]
     assert reads == [3, 2]  # The last one only shows that the log is whole.
+
+
+def test_a_later_job_ends_the_run_before_a_longer_tau_plus(tmp_path):
+    text = f"""{PRELUDE}
+neurons = nest.Create("iaf_psc_exp", 10, {{"I_e": 900.0}})
+nest.Connect(neurons, neurons, syn_spec={{"synapse_model": "stdp_synapse"}})
+nest.Simulate(50.0)
+at("between")
+nest.GetConnections(synapse_model="stdp_synapse").set(tau_plus=30.0)
+nest.Simulate(50.0)
+"""
+    undisturbed(text, tmp_path)
+    job(text, tmp_path, {"between": "kill_job()"})
+    assert job(text, tmp_path).returncode == 0
+    assert_equal_runs(tmp_path / "kept", tmp_path / "good/kept")
+    assert job(text, tmp_path, {"between": "Server.start = None"}).returncode == 0  # It needs no program.
+
+
+def test_a_later_job_goes_on_beside_a_spoilt_run(tmp_path):
+    spoiling = "kill_program(); [os.unlink(each) for each in glob.glob('kept/run-1/model/changes.log*')]"
+    job(SWEEP, tmp_path, {"0 2": spoiling, "0 3": "sys.exit()"}, "--checkpoint-every", "20")
+    later = job(SWEEP, tmp_path)
+    assert (later.returncode, later.stdout) == (0, undisturbed(SWEEP, tmp_path))
+    assert first_step(tmp_path / "kept/run-1.2") >= 1400

@@ -93,6 +93,8 @@ class LiveRun:
         self._number = 0  # Of its trial, once that has been started.
         self._side = 1  # Which of that trial's folders it has.
         self._has_undone_call = False  # So that folder may be ahead of the script, with that call's changes.
+        self._is_spoilt = False  # That folder lacks changes or answers before its saved step.
+        self._keeps_questions = False  # On the way to the next folder.
         self._has_simulated = False  # A program of this process, in that folder.
         self._own_folder: Path | None = None  # The last that this process has begun.
         self._accepts_loss = False  # In the present call.
@@ -222,13 +224,13 @@ class LiveRun:
     @handlers_put_off()
     def _take_over(self) -> None:
         with self._caught_up() as server:
-            server.require_whole_log()
+            if not server.is_behind_earlier:  # A fault may have brought it newer answers.
+                server.require_whole_log()
             self._is_in_step = True
 
     def _leave_undone_call(self) -> None:
         self._catch_up()
-        earlier = self._server and self._server.earlier
-        if earlier and earlier.has_simulated_further and self._has_undone_call:
+        if self._server and self._server.is_behind_earlier and self._has_undone_call:
             self._step_aside()
             self._catch_up()
         self._has_undone_call = False
@@ -257,8 +259,13 @@ class LiveRun:
             return
         try:
             server = self._server
-            is_behind = server and server.earlier and server.earlier.has_simulated_further
-            if self.is_kept and self._is_in_step and server and server.is_open and not is_behind:
+            if (
+                self.is_kept
+                and self._is_in_step
+                and server
+                and server.is_open
+                and not server.is_behind_earlier
+            ):
                 self._end_kept_run()
         finally:
             turn().release()
@@ -279,7 +286,7 @@ class LiveRun:
 
     def _finish(self) -> None:
         with self._caught_up() as server:
-            if server.earlier and server.earlier.is_whole_run():
+            if server.is_behind_earlier or (server.earlier and server.earlier.is_whole_run()):
                 return
             try:
                 server.require_whole_log()
@@ -291,6 +298,7 @@ class LiveRun:
     def _keep_spikes_for(self, tau_plus: float | None) -> None:
         """A longer one needs spikes that the server has forgotten."""
         if tau_plus != self._first["simulation"]["longest_tau_plus"]:
+            self._take_over_if_ahead()  # An earlier start may have been killed before it had ended this run.
             self._parting_edit.note_end(self._settings.step)
             self._is_in_step, self._number = False, 0
             self._first = self._first | {
@@ -307,12 +315,16 @@ class LiveRun:
             self._has_undone_call = True
 
     def _may_step_aside_for(self, error: BaseException) -> bool:
-        """A folder beside the trial's may be that of another start's detour."""
+        """A folder beside the trial's may be that of another start's detour, or of its start anew."""
+        if self._is_spoilt and (self._folder.with_name(self._name(self._side + 1)) / "run.json").exists():
+            return True
         is_new = isinstance(error, OtherScript) and error is not self._options.earlier_start.refusal
         return is_new and (self._has_undone_call or self._side > 1)
 
-    def _step_aside(self) -> None:
+    def _step_aside(self, replaces_folder: bool = False) -> None:
+        """If so, a later job can have its answers only from the new one, which must get all questions."""
         self._dismiss()
+        self._keeps_questions = replaces_folder
         self._side, self._has_undone_call, self._has_simulated = self._side + 1, False, False
 
     def _retrying(self, action: Callable[[], Result]) -> Result:
@@ -337,7 +349,7 @@ class LiveRun:
     def _gets_past_refusal(self, error: InputError, is_programs: bool, follows_fault: bool) -> bool:
         """For a start that is refused."""
         if self._may_step_aside_for(error):
-            self._step_aside()
+            self._step_aside(replaces_folder=self._is_spoilt)
         elif not (follows_fault and self._has_simulated):
             if isinstance(error, UnusableRun):  # No further run may begin if the script catches it.
                 self._options.earlier_start.refusal = error
@@ -348,7 +360,7 @@ class LiveRun:
             self._accepts_loss = True
             say(f"a fault has cost saved steps of {self._folder}, which are simulated again")
         else:
-            self._step_aside()
+            self._step_aside(replaces_folder=True)
             say(f"a fault has spoilt {self._folder}, so the simulation starts anew beside it: {error}")
         return True
 
@@ -419,14 +431,16 @@ class LiveRun:
             self._number, self._side = self._options.next_run_number(), 1
             self._has_undone_call = self._has_simulated = False
         kept = None if is_child else self._options.out
-        name = f"run-{self._number}" + (f".{self._side}" if self._side > 1 else "")
+        name, self._is_spoilt = self._name(self._side), False
         before, self._folder = self._folder, kept / name if kept else scratch.path / "run-1"
-        if self._transcript and self._folder != before:
+        if self._transcript and self._folder != before and not self._keeps_questions:
             self._transcript.drop_questions()
+        self._keeps_questions = False
         self.is_kept = kept is not None
         if not self._holds_run():
             self._own_folder = self._folder
         earlier = self._recollect() if self._may_return() and self._holds_run() else None
+        self._is_spoilt = bool(earlier and earlier.lack)
         last_spikes = LastSpikes(nodes.neurons, self._settings.file_ms(1))
         with uninterrupted():
             self._server = Server(self._command, last_spikes, earlier)
@@ -436,6 +450,9 @@ class LiveRun:
         if not earlier or earlier.lack:
             self._server.start()
         return self._server
+
+    def _name(self, side: int) -> str:
+        return f"run-{self._number}" + (f".{side}" if side > 1 else "")
 
     def _may_return(self) -> bool:
         return self.is_kept and (self._options.earlier_start.is_ours() or self._folder == self._own_folder)

@@ -73,6 +73,10 @@ class Server:
         return self._control.fileno() >= 0
 
     @property
+    def is_behind_earlier(self) -> bool:
+        return self.earlier is not None and self.earlier.has_simulated_further
+
+    @property
     def awaits_machines(self) -> bool:
         return self._check_start is not None
 

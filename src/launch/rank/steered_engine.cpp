@@ -48,6 +48,13 @@ bool make_room(ByteView body, sim::Model& model) {
   return sim::make_room_for(largest.type, largest.magnitude, model);
 }
 
+/// Or the log's end.
+sim::LogPlace after_entries(std::uint64_t count, const sim::FoundLog& log) {
+  sim::KnownLog known(log.files, log.end);
+  while (known.place().entries < count && known.next()) continue;
+  return known.place();
+}
+
 static_assert(steered_total_count <= sim::VitalsMeter::first_total);
 
 Totals sum_of(Totals totals, const Totals& more) {
@@ -117,9 +124,13 @@ Digest SteeredEngine::connect() {
   mend_scripts_model(communicator_, job_, monitor_.disk_watch());
   const std::optional<ScriptPlace> returns = returning_script();
   const bool is_in_use = director_ && director_->log().is_open();
+  sim::LogPlace asked;
+  if (returns)
+    asked = after_entries(job_.scripts_return->asked_entries, sim::FoundLog(model_folder(job_.folder)));
   sim::FoundLog log = log_copies_.settle(job_, holds_anywhere(returns.has_value()), is_in_use);
   unshared_log_ = log;
-  fetch_answers(returns.has_value());
+  fetch_answers(returns.has_value(),
+                asked.entries > 0 && after_entries(asked.entries, log).chain != asked.chain);
   expect_return(log);
   if (communicator_.rank() == 0 && (!is_in_use || returns)) director_.emplace(job_, log_copies_.disk(), log);
   if (director_) director_->connect(returns);
@@ -138,7 +149,7 @@ std::optional<ScriptPlace> SteeredEngine::returning_script() const {
   return job_.scripts_return->place;
 }
 
-void SteeredEngine::fetch_answers(bool script_returns) {
+void SteeredEngine::fetch_answers(bool script_returns, bool has_followed_old_log) {
   const bool has_fetched = answer_copies_.fetch(answers(), log_copies_.saved());
   const bool has_none = script_returns && job_.scripts_return->asked_entries == 0;
   if (holds_anywhere(has_none && !has_fetched && FoundAnswers(job_.folder).last.step < log_copies_.saved())) {
@@ -147,7 +158,7 @@ void SteeredEngine::fetch_answers(bool script_returns) {
         "step {}; put it back, or choose another --out",
         (job_.folder / answers_name).string(), log_copies_.saved()));
   }
-  if (holds_anywhere(has_none || (script_returns && has_fetched)))
+  if (holds_anywhere(has_none || has_followed_old_log || (script_returns && has_fetched)))
     throw Fault(
         "the first machine has got the run's files from the others; the script now reads them, and goes on");
 }
@@ -156,9 +167,7 @@ void SteeredEngine::expect_return(sim::FoundLog& log) {
   std::vector<std::uint64_t> steps(3);
   if (const std::optional<ScriptPlace> returns = returning_script()) {
     const ScriptPlace script = *returns;
-    sim::KnownLog known(log.files, log.end);
-    while (known.place().entries < job_.scripts_return->asked_entries && known.next()) continue;
-    log.end = known.place();
+    log.end = after_entries(job_.scripts_return->asked_entries, log);
     const Step passed = std::min(log.end.goal.passed, script.step);
     // Before the script's own step, whose late events it may still lack.
     const Step before = has_saved_before_return_ ? 0 : std::min(passed, std::max<Step>(script.step, 1) - 1);

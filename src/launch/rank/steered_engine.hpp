@@ -79,8 +79,9 @@ class SteeredEngine final : public Simulation, private Replayer {
   bool holds_anywhere(bool own);
   /// On the first rank, until welcome_back().
   std::optional<ScriptPlace> returning_script() const;
-  /// A script that returns must read any that its machine has lacked, so this start then ends with a Fault.
-  void fetch_answers(bool script_returns);
+  /// A script that returns must read any that its machine has lacked, or the log that has replaced the one it
+  /// has followed, so this start then ends with a Fault.
+  void fetch_answers(bool script_returns, bool has_followed_old_log);
   /// If the script has been started again: notes the steps that the end of its earlier start has decided.
   void expect_return(sim::FoundLog& log);
   /// Gives all machines the log that connect() has found. Only now has the witness accepted its history.

@@ -1,10 +1,14 @@
 #include "launch/serving/answer_file.hpp"
 
+#include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
 #include "launch/serving/packed_events.hpp"
 
 namespace spikemux::launch {
 namespace {
+
+/// In a stored verb: the basis follows.
+constexpr std::uint32_t has_basis = 1U << 31;
 
 bool has_reached(ScriptPlace script, ScriptPlace other) {
   return other.entries <= script.entries && other.step <= script.step;
@@ -13,28 +17,50 @@ bool has_reached(ScriptPlace script, ScriptPlace other) {
 /// With its events still packed.
 std::pair<Answer, ByteReader> head_of(const sim::LogEntry& entry) {
   ByteReader in(entry.body);
-  Answer answer{{in.get<std::uint64_t>(), in.get<Step>()},
-                in.get<Verb>(),
-                static_cast<Reply>(entry.kind),
-                in.array<std::byte>()};
+  Answer answer{.place = {in.get<std::uint64_t>(), in.get<Step>()}, .kind = static_cast<Reply>(entry.kind)};
+  const auto verb = in.get<std::uint32_t>();
+  answer.verb = static_cast<Verb>(verb & ~has_basis);
+  if ((verb & has_basis) != 0) answer.basis = {in.get<std::uint64_t>(), in.get<Digest>()};
+  answer.question = in.array<std::byte>();
   return {std::move(answer), in};
+}
+
+/// The checksum of each entry of the folder's log.
+std::vector<Digest> chains_in(const Path& folder) {
+  const sim::FoundLog found(model_folder(folder));
+  std::vector<Digest> chains;
+  for (sim::KnownLog log(found.files, found.end); found.end.entries > 0 && log.next();)
+    chains.push_back(log.place().chain);
+  return chains;
+}
+
+/// Not if the log only ends before it, as after a power loss.
+bool is_taken_back(AnswerBasis basis, const std::vector<Digest>& chains) {
+  return basis.entries > 0 && basis.entries <= chains.size() && chains[basis.entries - 1] != basis.chain;
 }
 
 struct Reach {
   sim::LogPlace end;
   ScriptPlace last;
   sim::LogPlace events_end;
+  bool lacks_basis = false;  // Its last questions do.
 };
 
-Reach reach_of(const Path& file, ScriptPlace script) {
-  Reach reach;
+Reach reach_of(const Path& file, ScriptPlace script, const std::vector<Digest>& chains) {
+  Reach reach, vouched;
   sim::LogReader reader(file);
   while (const std::optional<sim::LogEntry> entry = reader.next()) {
     const auto [answer, rest] = head_of(*entry);
+    if (is_taken_back(answer.basis, chains)) return vouched;
     const bool has_events = answer.kind == Reply::events;
     const ScriptPlace after{answer.place.entries, has_events ? last_step_of_packed(rest) : answer.place.step};
     if (answer.place.step != reach.last.step || !has_reached(script, after)) break;
-    reach = {reader.place(), after, has_events ? reader.place() : reach.events_end};
+    reach = {reader.place(), after, has_events ? reader.place() : reach.events_end,
+             reach.lacks_basis || !answer.is_of_advance()};
+    if (has_events || answer.basis.entries > 0) {
+      reach.lacks_basis = false;
+      vouched = reach;
+    }
   }
   return reach;
 }
@@ -52,18 +78,23 @@ sim::LogEntry Answer::entry() const {
   ByteWriter out(entry.body);
   out.put(place.entries);
   out.put(place.step);
-  out.put(verb);
+  out.put(static_cast<std::uint32_t>(verb) | (basis.entries > 0 ? has_basis : 0));
+  if (basis.entries > 0) {
+    out.put(basis.entries);
+    out.put(basis.chain);
+  }
   out.array(question);
   kind == Reply::events ? pack_events(body, out) : out.raw(body);
   return entry;
 }
 
 FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script) {
+  const std::vector<Digest> chains = chains_in(folder);
   std::exception_ptr failure;
   for (const char* name : answers_names) {
     Reach reach;
     try {
-      reach = reach_of(folder / name, script);
+      reach = reach_of(folder / name, script, chains);
     } catch (const ReadFailure&) {
       failure = std::current_exception();
     }
@@ -71,7 +102,10 @@ FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script) {
     const std::uint64_t entries = name == std::string_view(copied_answers_name) ? 0 : reach.end.entries;
     const bool is_better = std::pair(reach.last.step, entries) > std::pair(last.step, log.end.entries);
     log.files.insert(is_better ? log.files.begin() : log.files.end(), folder / name);
-    if (is_better) std::tie(log.end, last, events_end) = std::tie(reach.end, reach.last, reach.events_end);
+    if (!is_better) continue;
+    std::tie(log.end, last, events_end) = std::tie(reach.end, reach.last, reach.events_end);
+    const std::uint64_t known = std::min<std::uint64_t>(last.entries, chains.size());
+    missing_basis = reach.lacks_basis && known > 0 ? AnswerBasis{known, chains[known - 1]} : AnswerBasis();
   }
   if (failure && log.end.entries == 0) std::rethrow_exception(failure);
 }
@@ -90,10 +124,12 @@ void AnswerFile::cut_at(ScriptPlace script) {
   if (found.log.end.entries == 0) found.log.end.begin(model_);
   remove_answer_drafts(disk_, folder_);
   ChangeFile file(disk_, found.log, {folder_ / answers_name, folder_ / spare_answers_name});
-  file.renew();
+  file.renew(ChangeFile::Room::for_two);
   file_.emplace(std::move(file));
   last_ = found.last;
   events_end_ = found.events_end;
+  if (found.missing_basis.entries > 0)
+    add({.place = last_, .verb = Verb::idle, .basis = found.missing_basis});
 }
 
 void AnswerFile::add(const Answer& answer) {

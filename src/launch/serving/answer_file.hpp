@@ -10,6 +10,12 @@
 
 namespace spikemux::launch {
 
+/// The log's end when an answer was worked out. A later job on other machines may take its entries back.
+struct AnswerBasis {
+  std::uint64_t entries = 0;  ///< 0 if it is not known, or if the answer is empty.
+  Digest chain = 0;
+};
+
 /// An accepted change has none, since the log holds it. An advance has an empty one, and then its events.
 struct Answer {
   ScriptPlace place;  ///< Of the script before it.
@@ -17,6 +23,7 @@ struct Answer {
   Reply kind = Reply::done;
   Bytes question = {};
   Bytes body = {};
+  AnswerBasis basis = {};
 
   static Answer from(const sim::LogEntry& entry);
   sim::LogEntry entry() const;
@@ -30,7 +37,7 @@ struct Answer {
 inline constexpr ScriptPlace after_all_answers{UINT64_MAX, max_step};
 
 /// Of a folder's files of answers, the one whose events reach furthest. A file counts up to where it is cut
-/// off or damaged, or lacks events.
+/// off or damaged, lacks events, or rests on other changes than the folder's log has.
 struct FoundAnswers {
   /// It leaves out those that the `script` has not got. Throws ReadFailure only if no file has any.
   explicit FoundAnswers(const Path& folder, ScriptPlace script = after_all_answers);
@@ -42,6 +49,8 @@ struct FoundAnswers {
   /// After the last events. Later answers belong to changes that a later job may take back, so no copy has
   /// them.
   sim::LogPlace events_end;
+  /// For those later answers, if release 0.10.0 has stored them without one.
+  AnswerBasis missing_basis;
 };
 
 /// Those that a killed process has left.

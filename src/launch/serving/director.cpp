@@ -157,7 +157,8 @@ void Director::answer(Reply kind, ByteView body) {
   if (answers_ && !has_released_ && (has_events || !has_parted_)) {
     // Without a script, events come only from the log's advance that is being replayed.
     if (has_parted_) script_ = {replay_.value().place().entries - 1, answers_->step()};
-    Answer stored{script_, Verb::advance, kind, {}, {body.begin(), body.end()}};
+    const sim::LogPlace& basis = replay_ ? replay_->place() : file_.end();
+    Answer stored{script_, Verb::advance, kind, {}, {body.begin(), body.end()}, {basis.entries, basis.chain}};
     if (!has_events) std::tie(stored.verb, stored.question) = std::tie(open_.value().verb, open_->body);
     answers_->add(stored);
     script_.step = stored.step();

@@ -62,16 +62,18 @@ sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_
     own = sim::FoundLog(file_.parent_path());
     stored = stored_steps(*disk_, folder_);
   }
-  const auto most =
-      all_reduce(communicator_, Channel::main,
-                 {std::max(stored.saved, stored.recorded), own.end.last_step, stored.epoch, stored.saved},
-                 Reduction::max);
+  const Step own_reach = std::max(stored.saved, stored.recorded);
+  const auto most = all_reduce(communicator_, Channel::main,
+                               {own_reach, own.end.last_step, stored.epoch, stored.saved}, Reduction::max);
   saved_ = static_cast<Step>(most[3]);
   reached_ = static_cast<Step>(most[0]);
   const Step last = own.end.last_step;
-  const bool is_taken_back = last < std::min(most[0], most[1]) || (script_returns && rank != 0);
-  if (is_taken_back && std::max(stored.saved, stored.recorded) <= last && stored.epoch < most[2])
-    own.end = after_last_simulate(own);
+  const std::uint64_t found_bytes = own.end.bytes;
+  const bool has_missed_epoch = stored.epoch < most[2];
+  const bool is_whole = own.end.entries > 0 && own.end.goal.passed >= own_reach;
+  const bool newest_rules = script_returns && highest(!has_missed_epoch && is_whole ? 1 : 0) != 0;
+  if (has_missed_epoch && own_reach <= last && (newest_rules || last < std::min(most[0], most[1])))
+    own.end = after_simulate_to(newest_rules ? own_reach : last, own);
   const std::uint64_t longest = highest(own.end.bytes);
   own.require_no_more_than(longest);
   const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
@@ -97,6 +99,8 @@ sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_
     copy_log(*disk_, {own.files, end}, own.files.back());
   } else if (fetched_) {
     own.files = {fetched_->path()};
+  } else if (rank == 0 && script_returns && end.bytes < found_bytes) {
+    ChangeFile(*disk_, own, own.files).renew();
   }
   if (end.entries == 0) end.begin(manifest.model);
   own.end = end;
@@ -162,6 +166,22 @@ LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) c
   return is_known_to_hold(file_, copied_, end) ? nothing : new_entries;
 }
 
+void LogCopies::install(LogDraft& draft) {
+  draft.install();
+  const Path spare = sim::spare_log_in(file_.parent_path());
+  const auto is_outdated = [&] {
+    try {
+      const sim::LogPlace end = sim::end_of_log(spare);
+      return end.entries > 0 && !is_known_to_hold(file_, {}, end);
+    } catch (const ReadFailure&) {  // The next settle() weighs that.
+      return false;
+    }
+  };
+  if (!disk_watch_.during("read", spare, is_outdated)) return;
+  disk_->remove(spare);
+  disk_->sync_folder(spare.parent_path());
+}
+
 void LogCopies::shorten(const ChangeFile* log) {
   const sim::LogPlace end = place_of(communicator_, 0, log != nullptr ? log->end() : sim::LogPlace());
   if (communicator_.machines().count() == 1) return;
@@ -175,7 +195,7 @@ void LogCopies::shorten(const ChangeFile* log) {
           });
   if (draft) {
     remove_parting_edit(*disk_, folder_, end.last_step);
-    draft->install();
+    install(*draft);
   }
   communicator_.barrier(Channel::main);
   if (edit) add_parting_edit(*disk_, folder_, end.last_step, *edit);
@@ -199,7 +219,7 @@ sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
     disk_watch_.during("write", file_, [&] { write_and_sync(file_, first, bytes.subspan(first - at)); });
   };
   pass_on(log != nullptr ? std::optional(log->read(from)) : std::nullopt, from.bytes, end.bytes, take);
-  if (draft) draft->install();
+  if (draft) install(*draft);
   copied_ = end;
   return end;
 }

@@ -21,7 +21,8 @@ class LogCopies {
   /// the parting edit.
   ///
   /// A script that goes on in a later job takes back all that follows its last Simulate. So the copy of a
-  /// machine that has missed such a job counts only up to there.
+  /// machine that has missed such a job counts only up to there. If the script returns, it can repeat
+  /// any change, so such a copy counts only as far as that machine's own saved steps.
   sim::FoundLog settle(const Job& job, bool script_returns, bool is_in_use);
   /// The last step that any machine had saved or recorded at settle().
   Step reached() const { return reached_; }
@@ -46,6 +47,8 @@ class LogCopies {
   /// From the one rank that has a `log` to all. `take` gets the bytes and their offset.
   void pass_on(std::optional<sim::KnownLog> log, std::uint64_t first, std::uint64_t end,
                const std::function<void(std::uint64_t, ByteView)>& take);
+  /// A former first machine also has a spare, which goes if it has entries that the new copy lacks.
+  void install(LogDraft& draft);
   Lack own_lack(const sim::LogPlace& end, bool checks_all) const;
 
   Communicator& communicator_;

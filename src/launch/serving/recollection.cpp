@@ -12,6 +12,7 @@
 #include "launch/folder/files/change_file.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/own_names.hpp"
+#include "launch/folder/files/spares.hpp"
 #include "launch/folder/guards/folder_lock.hpp"
 #include "launch/serving/answer_file.hpp"
 #include "launch/status/console.hpp"
@@ -61,6 +62,14 @@ void await_end(const Request& request) {
     if (std::chrono::steady_clock::now() - began > timeout)
       throw InputError(request.folder.string() + " is in use; stop its run, or choose another --out");
   }
+}
+
+/// Empty unless run.json is damaged.
+std::string damage_of_manifest(const Path& folder) try {
+  read_manifest(folder);
+  return {};
+} catch (const FormatError& error) {
+  return error.what() + how_to_mend(folder);
 }
 
 Manifest usable_manifest(const Path& folder, bool accepts_earlier_results) {
@@ -145,6 +154,11 @@ void recollect(const Request& request, int output) {
   const Path& folder = request.folder;
   const sim::Model model = sim::load_model(request.model_file.value(), {});
   await_end(request);
+  Output out(output);
+  if (const std::string damage = damage_of_manifest(folder); !damage.empty()) {  // Others may have the run.
+    out.put(Part::head, 0, bytes_of(std::array<std::uint64_t, 4>{1}));
+    return out.put(Part::lack, 0, text_bytes(damage));
+  }
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
   const Step reached = std::max(stored.saved, stored.recorded);
   const Manifest held = usable_manifest(folder, request.accepts_earlier_results);
@@ -165,7 +179,6 @@ void recollect(const Request& request, int output) {
   follow(answers.read(), {log, first_goal}, note_advance, [](const Answer&) {});
   const std::string lack = is_same ? describe_lack(folder, held, reached, last_goal) : "";
 
-  Output out(output);
   const std::array<std::uint64_t, 4> head{is_same ? 1U : 0U, held.run, simulated_entries,
                                           read_run_status(folder).state == State::finished ? 1U : 0U};
   out.put(Part::head, 0, bytes_of(head));

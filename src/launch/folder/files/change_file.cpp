@@ -38,11 +38,15 @@ std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {
   return sim::digest_of_changes(sim::best_log_in(model_folder(folder)), step);
 }
 
-sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
+sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log) {
   if (log.end.entries == 0) return log.end;
   sim::KnownLog known(log.files, log.end);
-  while (known.place().last_step < log.end.last_step && known.next()) continue;
+  while (known.place().last_step < step && known.next()) continue;
   return known.place();
+}
+
+sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
+  return after_simulate_to(log.end.last_step, log);
 }
 
 void lengthen(Manifest& manifest, Step last_step, double step_ms) {
@@ -92,11 +96,13 @@ void remove_log_drafts(Disk& disk, const Path& copy) {
 ChangeFile::ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths)
     : disk_(disk), paths_(std::move(paths)), sources_(found.files), files_(paths_.size()), end_(found.end) {}
 
-void ChangeFile::renew() {
+void ChangeFile::renew(Room room) {
   // The worse one first, so that there are two copies before the better one is replaced.
   for (const bool is_best : {false, true}) {
     for (std::size_t nth = 0; nth < paths_.size(); ++nth) {
-      if ((paths_[nth] == sources_.front()) == is_best) renew(nth);
+      if ((paths_[nth] == sources_.front()) != is_best) continue;
+      if (room == Room::for_two) disk_.remove(paths_[nth]);
+      renew(nth);
     }
   }
   sources_ = paths_;

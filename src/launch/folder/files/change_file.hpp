@@ -18,6 +18,8 @@ void require_changes_until(Step step, const Path& folder, const Manifest& manife
 /// sim::digest_of_changes() of the run in `folder`.
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 
+/// The end of the first entry that simulates up to `step`, or of the log.
+sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log);
 /// The place up to which no later job takes a log back.
 sim::LogPlace after_last_simulate(const sim::FoundLog& log);
 
@@ -57,6 +59,10 @@ void remove_log_drafts(Disk& disk, const Path& copy);
 /// damage. The answers to a script are kept in the same way.
 class ChangeFile {
  public:
+  /// For how many copies renew() needs it. With two, each file goes before its draft is written, so the
+  /// better one must have all entries.
+  enum class Room { for_two, for_three };
+
   /// It keeps the reference, and writes nothing before renew(). Until then it reads what was `found`.
   ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths);
 
@@ -66,7 +72,7 @@ class ChangeFile {
 
   /// Writes both files anew, which also drops an entry that was half written. What an earlier process wrote
   /// may be in memory only: after its failed sync, a second one would report success.
-  void renew();
+  void renew(Room room = Room::for_three);
   /// It then outlives this process, but not yet the machine.
   void append(const sim::LogEntry& entry);
   /// Syncs both files, and restores one that has lost any of its new entries, or with `checks_all` any at

@@ -1,0 +1,144 @@
+"""A script goes on although a machine has missed one of its jobs, or has another place in the list."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from known_bugs import demand, open_bug
+from later_jobs import PRELUDE, SWEEP, assert_equal_runs, faults, job, undisturbed
+from script_machines import SERVED, Machines
+from spikemux.program import attempt
+
+RARELY = ("--checkpoint-every", "100")
+ALL, OTHERS = (0, 1, 2), (1, 2)
+LOOP = f"""{PRELUDE}
+neurons, recorder = nest.Create("iaf_psc_exp", 10, {{"I_e": 900.0}}), nest.Create("spike_recorder")
+nest.Connect(neurons, recorder)
+for turn in range(22):
+    nest.Simulate(10.0)
+    print(turn, recorder.n_events, flush=True)
+    at(turn)
+"""
+CLOSED_LOOP = LOOP.replace("    at(turn)", "    neurons.I_e = 900.0 + recorder.n_events\n    at(turn)")
+
+
+def job_on(order, text, folder, places=None, options=RARELY):
+    with (
+        faults(places or {}),
+        Machines(folder, text, len(order), "--out", "kept", *options, order=order) as machines,
+    ):
+        if "kill_job()" not in (places or {}).values():
+            return machines.ends()
+        machines.end(0)  # The others are then killed too.
+        return None
+
+
+def killed_in(turn):
+    return {turn: "kill_job()"}
+
+
+def ended_in(turn):
+    return {turn: "sys.exit()"}
+
+
+def assert_goes_on(order, text, folder):
+    assert job_on(order, text, folder) == [(0, undisturbed(text, folder)), SERVED, SERVED]
+    assert_equal_runs(folder / f"machine-{order[0]}/kept", folder / "good/kept")
+
+
+@pytest.mark.parametrize(
+    "more", ["", "nest.Simulate(50.0)\nprint(np.mean(synapses.weight))"], ids=["", "longer"]
+)
+def test_a_former_first_machine_gives_no_answer_to_a_change_that_was_taken_back(more, tmp_path):
+    text = f"""{PRELUDE}
+neurons = nest.Create("iaf_psc_exp", 10, {{"I_e": 900.0}})
+nest.Connect(neurons, neurons, syn_spec={{"synapse_model": "stdp_synapse"}})
+nest.Simulate(50.0)
+nest.GetConnections(source=neurons[:3], target=neurons).weight = 10.0
+synapses = nest.GetConnections(target=neurons)
+print(np.mean(synapses.weight))
+"""
+    edited = text.replace("= 10.0", "= 30.0")
+    [before, *_], [after, *_] = job_on(ALL, text, tmp_path), job_on((1, 2, 0), edited, tmp_path)
+    assert before[0] == after[0] == 0 and before[1] != after[1]
+    assert_goes_on(ALL, edited + more, tmp_path)
+
+
+def test_nor_does_one_with_answers_of_release_0_10_0(tmp_path):
+    stored, run = Path(__file__).parents[1] / "data/last-read-0.10.0", tmp_path / "kept/run-1"
+    shutil.copytree(stored / "kept", tmp_path / "kept")
+    text = (stored / "script.py").read_text()
+    assert job(text + "neurons.I_e = 0.0", tmp_path).returncode == 0
+    answers = {file: file.read_bytes() for file in run.glob("answers.log*")}
+    edited = text.replace("= 10.0", "= 30.0")
+    assert job(edited, tmp_path).returncode == 0
+    for file, content in answers.items():  # As if another machine had been the first.
+        file.write_bytes(content)
+    assert job(edited, tmp_path).stdout == undisturbed(edited, tmp_path)
+
+
+def test_the_first_machine_has_missed_a_job_that_saved_no_further(tmp_path):
+    job_on(ALL, LOOP, tmp_path, ended_in(3))
+    job_on(OTHERS, LOOP, tmp_path, killed_in(5))
+    assert_goes_on(ALL, LOOP, tmp_path)
+
+
+@open_bug(2752, "resume takes the log that a later job has cut for a foreign one")
+def test_a_resume_takes_a_machine_that_has_missed_such_a_job(tmp_path):
+    job_on(ALL, LOOP, tmp_path, ended_in(3))
+    job_on((0, 2), LOOP, tmp_path, killed_in(5))
+    with Machines(tmp_path, LOOP, 3, late=ALL) as machines, ThreadPoolExecutor(3) as pool:
+        words = ("--hosts", ",".join(machines.hosts), "--secret-file", machines.secret, "--duration", "220")
+        runs = [own / "kept/run-1" for own in machines.folders]
+        ends = list(pool.map(lambda at: attempt("resume", runs[at], *words, "--host-index", str(at)), ALL))
+    demand("differs from the log" not in ends[0].stderr, ends[0].stderr)
+    undisturbed(LOOP, tmp_path)
+    assert_equal_runs(runs[0].parent, tmp_path / "good/kept")
+
+
+@pytest.mark.parametrize("order", [ALL, (1, 2, 0)], ids=["first", "last"])
+def test_a_machine_has_run_ahead_and_missed_a_job(order, tmp_path):
+    job_on(ALL, LOOP, tmp_path, killed_in(18))
+    job_on(OTHERS, LOOP, tmp_path, ended_in(12))
+    assert_goes_on(order, LOOP, tmp_path)
+
+
+def test_a_closed_loop_goes_on_with_an_old_first_disk(tmp_path):
+    job_on(ALL, CLOSED_LOOP, tmp_path, killed_in(3))
+    job_on(OTHERS, CLOSED_LOOP, tmp_path, ended_in(14))
+    assert_goes_on(ALL, CLOSED_LOOP, tmp_path)
+
+
+def test_the_others_make_up_for_the_first_machines_damaged_manifest(tmp_path):
+    job_on(ALL, LOOP, tmp_path, ended_in(3))
+    file = tmp_path / "machine-0/kept/run-1/run.json"
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 4
+    file.write_bytes(content)
+    assert_goes_on(ALL, LOOP, tmp_path)
+
+
+@open_bug(2745, "only the first machine knows the recorders' files")
+def test_a_new_first_disk_takes_the_recorders_files(tmp_path):
+    text = f"""{PRELUDE}
+nest.data_path = ".."
+neuron = nest.Create("iaf_psc_exp", params={{"I_e": 900.0}})
+nest.Connect(neuron, nest.Create("spike_recorder", {{"record_to": "ascii"}}))
+nest.Simulate(50.0)
+"""
+    assert job_on(ALL, text, tmp_path) == [SERVED] * 3
+    shutil.rmtree(tmp_path / "machine-0/kept")
+    ends = job_on(ALL, text, tmp_path)
+    errors = (tmp_path / "machine-0/errors").read_text()
+    demand("overwrite_files" not in errors, errors)
+    assert ends == [SERVED] * 3
+
+
+@open_bug(2750, "a later job does not copy its finished trials to a new disk")
+def test_a_sweep_outlasts_the_loss_of_a_disk_after_each_job(tmp_path):
+    for place, lost in ("1 1", 1), ("1 3", 0):
+        assert job_on((0, 1), SWEEP, tmp_path, ended_in(place))[0][0] == 0
+        shutil.rmtree(tmp_path / f"machine-{lost}/kept")
+    demand((tmp_path / "machine-1/kept/run-1/run.json").exists())
+    assert job_on((0, 1), SWEEP, tmp_path) == [(0, undisturbed(SWEEP, tmp_path)), SERVED]
