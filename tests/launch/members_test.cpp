@@ -211,6 +211,38 @@ TEST(Agreement, AnOverloadedMachineStaysBesideADeadOne) {
   }
 }
 
+// The links have no queue, but their delay makes the calls as rare as a queue does.
+TEST(Agreement, ALostRackGoesInTimeOnASlowNetwork) {
+  struct Rack {
+    Machine of, first, size;
+  };
+  for (const Rack rack : {Rack{6, 3, 3}, {13, 2, 6}, {16, 8, 8}, {32, 16, 16}, {64, 8, 24}}) {
+    for (const Duration delay : {50ms, 100ms, 200ms}) {
+      SCOPED_TRACE(testing::Message() << rack.of << " machines, " << delay / 1ms << " ms each way");
+      Members members(rack.of, 5s, 10s);
+      members.start_ranks({.joined = 5, .started = 5, .are_held_up = true, .miss_others = true});
+      for (Machine machine = 0; machine < rack.of; ++machine) members.delay_to[machine] = delay;
+      const MachineSet lost = without(all_machines(rack.first + rack.size), all_machines(rack.first));
+      members.cut_off = {lost.begin(), lost.end()};
+      for (Duration waited{}; waited < 11s && members.left_out().empty(); waited += tick)
+        members.run_for(tick);
+      EXPECT_EQ(members.left_out(), lost);
+      EXPECT_EQ(members[0].dismissal(), Dismissal::none);
+    }
+  }
+}
+
+// Machines 1 and 11 lose all their other neighbours, whose last news lasts long.
+TEST(Agreement, ARackThatIsLostDuringAWaitOnASlowNetworkTakesNoOtherAlong) {
+  Members members(13, 2s);
+  members.start_ranks(held_up);
+  for (Machine machine = 0; machine < 13; ++machine) members.delay_to[machine] = 100ms;
+  members.run_for(8s);
+  members.cut_off = {2, 3, 4, 5, 6, 7};
+  members.run_for(12s);
+  EXPECT_EQ(members.left_out(), (MachineSet{2, 3, 4, 5, 6, 7}));
+}
+
 TEST(Agreement, AFirstMachineWhoseLinkFlapsBarsNoEviction) {
   Members members(5, 10s);
   members.tells_of_new_links = true;

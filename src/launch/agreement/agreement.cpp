@@ -8,7 +8,6 @@ namespace {
 
 /// A call that is needed no more may just be slow, and be needed again before so many ticks have passed.
 constexpr std::uint32_t ticks_to_hang_up = 20;
-constexpr std::uint32_t ticks_present_if_slow = 20;
 constexpr std::uint32_t ticks_between_slow_rounds = 8;
 /// A machine that reads nothing gets no more messages.
 constexpr std::size_t most_backlog_bytes = 64 << 10;

@@ -45,7 +45,7 @@ void Agreement::tick_in_run() {
                       [&](Machine machine) { return tells_of(machine, &MemberState::has_starved_ranks); });
 
   call_in_run();
-  hearsay_.on_tick();
+  hearsay_.on_tick(own_.has_slow_answers);
   if (is_active() && limits_.evict_after) {
     evict();
   } else {
@@ -57,7 +57,8 @@ void Agreement::tick_in_run() {
 }
 
 // The machines after a silent one are called too, which closes the gap, and finds one whose own neighbours
-// are all lost. But a member whose answers are slow would only fill its link further.
+// are all lost. But a member whose answers are slow calls past none that others still hear, since its own
+// link may be the full one.
 void Agreement::call_in_run() {
   const auto is_heard_of = [&](Machine machine) {
     return machine != self_ && hearsay_.state_of(machine) != nullptr;
@@ -65,12 +66,13 @@ void Agreement::call_in_run() {
   const auto passes_news_on = [&](Machine machine) {
     const MemberState* state = hearsay_.state_of(machine);
     return state != nullptr && state->phase >= Phase::running &&
-           calls_.ticks_unanswered(machine) <= ticks_to_call_past;
+           (own_.has_slow_answers ? !hearsay_.is_late(machine)
+                                  : calls_.ticks_unanswered(machine) <= ticks_to_call_past);
   };
   MachineSet wanted;
   if (is_active()) {
     const bool is_alone = std::ranges::none_of(rings_.machines(), is_heard_of);
-    const std::size_t most = own_.has_slow_answers ? 1 : is_alone ? reach_when_alone : Rings::longest_reach;
+    const std::size_t most = is_alone ? reach_when_alone : Rings::longest_reach;
     const std::size_t so_far = ticks_held_up_ - std::min(ticks_held_up_ - 1, ticks_present);
     wanted = rings_.to_call(passes_news_on, std::min(most, so_far));
     if (eviction_) wanted = united(wanted, eviction_->to_test());
@@ -92,8 +94,7 @@ Roll Agreement::call_roll() {
       roll.reading.push_back(machine);
     } else if (takes_part(machine, *state)) {
       roll.present[machine] = state;
-      if (machine != self_ && hearsay_.ticks_without_news(machine) > ticks_answering)
-        roll.late.push_back(machine);
+      if (machine != self_ && hearsay_.is_late(machine)) roll.late.push_back(machine);
     }
   }
   note_missing(

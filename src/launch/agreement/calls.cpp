@@ -18,6 +18,8 @@ constexpr Duration longest_queue = 12 * tick;
 constexpr Duration timed_every = 4 * tick;
 constexpr int yielding = 16;
 constexpr Duration longest_pause = 8 * tick;
+/// Of a peer that answers, a round trip is timed well within this.
+constexpr Duration timing_lasts = timed_every + 3 * longest_pause;
 
 }  // namespace
 
@@ -98,7 +100,7 @@ std::uint32_t Calls::ticks_unanswered(Machine machine) const {
 bool Calls::are_slow(TimePoint now) const {
   unsigned slow = 0, quick = 0;
   for (const auto& [machine, peer] : peers_) {
-    if (peer.pause && now - peer.measured < 2 * longest_pause) ++(*peer.pause > Duration() ? slow : quick);
+    if (peer.pause && now - peer.measured < timing_lasts) ++(*peer.pause > Duration() ? slow : quick);
   }
   return slow > 0 && slow >= quick;
 }

@@ -90,12 +90,23 @@ void Hearsay::merge(ByteView theirs, TimePoint now) try {
 } catch (const FormatError&) {  // Dropped like any other damaged message.
 }
 
-void Hearsay::on_tick() {
+bool Hearsay::is_rare(const Entry& entry) const {
+  return has_slow_answers_ || (entry.account != nullptr && entry.account->second.has_slow_answers);
+}
+
+bool Hearsay::is_late(Machine machine) const {
+  const Entry& entry = entries_[machine];
+  return entry.ticks_without_news > (is_rare(entry) ? ticks_answering_if_slow : ticks_answering);
+}
+
+void Hearsay::on_tick(bool has_slow_answers) {
+  has_slow_answers_ = has_slow_answers;
   std::set<const Account*> used;
   const Account* last = nullptr;
   for (Entry& entry : entries_) {
     count_up(entry.ticks_without_news);
-    if (entry.ticks_without_news > ticks_present) entry.account = nullptr;
+    if (entry.ticks_without_news > (is_rare(entry) ? ticks_present_if_slow : ticks_present))
+      entry.account = nullptr;
     if (entry.account != last) used.insert(last = entry.account);
   }
   std::erase_if(accounts_, [&](const auto& each) { return !used.contains(&each); });

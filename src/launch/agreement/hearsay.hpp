@@ -24,9 +24,11 @@ class Hearsay {
   /// Takes in what another's encode() gave. The rest of a damaged one is dropped.
   void merge(ByteView theirs, TimePoint now);
   Bytes encode(TimePoint now) const;
-  void on_tick();
+  /// News is rarer, and lasts longer, if this member or the machine that it is about has slow answers.
+  void on_tick(bool has_slow_answers);
 
-  std::uint32_t ticks_without_news(Machine machine) const { return entries_[machine].ticks_without_news; }
+  /// Whether the last calls brought no news of a machine that has a state.
+  bool is_late(Machine machine) const;
   /// Null without recent news. Machines that say the same have the same pointer, until the next change.
   const MemberState* state_of(Machine machine) const {
     return entries_[machine].account != nullptr ? &entries_[machine].account->second : nullptr;
@@ -48,10 +50,12 @@ class Hearsay {
   };
 
   const Account* account_of(const Bytes& encoded);
+  bool is_rare(const Entry& entry) const;
 
   std::vector<Entry> entries_;
   Accounts accounts_;
   TimePoint clock_began_;
+  bool has_slow_answers_ = false;
 };
 
 }  // namespace spikemux::launch

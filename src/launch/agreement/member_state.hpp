@@ -16,6 +16,9 @@ inline constexpr Duration tick = std::chrono::milliseconds(250);
 inline constexpr std::uint32_t ticks_present = 4;
 /// Of a machine that answers every call, there is news within so many ticks.
 inline constexpr std::uint32_t ticks_answering = 2;
+/// The same two where answers are slow, and so calls are rare.
+inline constexpr std::uint32_t ticks_present_if_slow = 20;
+inline constexpr std::uint32_t ticks_answering_if_slow = 12;
 
 inline void count_up(std::uint32_t& ticks) { ticks += ticks < ~0U ? 1 : 0; }
 
