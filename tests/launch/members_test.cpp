@@ -57,7 +57,8 @@ class Members final : Scheduler {
   }
 
   std::set<Machine> cut_off;
-  bool tells_of_new_links = false;  ///< After a cut, as a real transport does.
+  std::set<std::pair<Machine, Machine>> cut_links;  ///< The lower end first.
+  bool tells_of_new_links = false;                  ///< After a cut, as a real transport does.
   std::map<Machine, Duration> delay_to;
   std::map<Machine, unsigned> messages_to;
   Duration turn_period = tick / 5;
@@ -81,7 +82,8 @@ class Members final : Scheduler {
     }
     std::size_t backlog(Rank /*to*/) const override { return 0; }
     bool is_cut_from(Machine other) const {
-      return all.cut_off.contains(self) || all.cut_off.contains(other);
+      return all.cut_off.contains(self) || all.cut_off.contains(other) ||
+             all.cut_links.contains(std::minmax(self, other));
     }
     void poll(Receiver& receiver) override {
       for (const Machine other : std::exchange(lost_to, {}))
@@ -197,6 +199,18 @@ TEST(Agreement, ACutAtAMachineWithSlowAnswersMustLastLonger) {
   EXPECT_THAT(members.left_out(), testing::IsEmpty());
   members.run_for(10s);
   EXPECT_EQ(members.left_out(), MachineSet{4});
+}
+
+TEST(Agreement, TheEndOfACutGoesInTimeOnASlowNetwork) {
+  for (const Machine count : {6, 12, 40}) {
+    Members members(count, 10s, 15s);
+    members.start_ranks({.joined = 5, .started = 5, .are_held_up = true, .miss_others = true});
+    for (Machine machine = 0; machine < count; ++machine) members.delay_to[machine] = 100ms;
+    members.cut_links = {{0, 1}};
+    cut_ranks(members, 0, 1);
+    members.run_for(46s);
+    EXPECT_EQ(members.left_out(), MachineSet{1}) << count;
+  }
 }
 
 TEST(Agreement, AnOverloadedMachineStaysBesideADeadOne) {

@@ -260,7 +260,7 @@ void Network::carry_next(const PipePointer& pipe) {
 }
 
 void Network::let_arrive(const PipePointer& pipe, std::optional<Bytes> message) {
-  const Duration latency = timeline_.chance().spread(5us, longest_latency_);
+  const Duration latency = delay_ + timeline_.chance().spread(5us, longest_latency_);
   pipe->unread_bytes += message ? message->size() : 0;
   pipe->packets.push_back({timeline_.now() + latency, std::move(message)});
   timeline_.after(latency, [this, pipe] { deliver_due(pipe); });
@@ -276,7 +276,7 @@ void Network::deliver_due(const PipePointer& pipe) {
 
 // It goes to whichever process has the rank by then.
 void Network::deliver_astray(const Node& from, Rank to, Bytes message, Duration longest_delay) {
-  timeline_.after(timeline_.chance().spread(10us, longest_delay),
+  timeline_.after(delay_ + timeline_.chance().spread(10us, longest_delay),
                   [this, &from, to, message = std::move(message)] {
                     Node* target = listener(from, to);
                     if (target != nullptr && !is_cut(from, *target))

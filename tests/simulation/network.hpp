@@ -46,6 +46,8 @@ class Network {
   Duration heal(const std::vector<Route>& routes);
   void reset_links_of(const Actor& actor);
   void set_weather(const Weather& weather) { weather_ = weather; }
+  /// From now on, every message and datagram takes so much longer.
+  void set_delay(Duration delay) { delay_ = delay; }
   /// Between machines, as a firewall would.
   void block_datagrams() { blocks_datagrams_ = true; }
   /// For links between computers, but not for datagrams.
@@ -73,6 +75,7 @@ class Network {
   Timeline& timeline_;
   Capacity capacity_{timeline_};
   Duration longest_latency_;
+  Duration delay_{};
   std::size_t socket_buffer_bytes_;
   Weather weather_;
   std::vector<std::unique_ptr<Node>> nodes_;

@@ -557,9 +557,12 @@ std::vector<Rank> Watch::culprits() const {
   const Duration unexplained = std::min(waited(), clock_ - somebody_silent_at_);
   // Ranks that look slow only since an alarm may be catching up, or waiting for silent ones yet to show.
   const Duration calm = unexplained - (clock_ - alarmed_since_.value_or(clock_));
-  if (calm < settles_within && unexplained < deadlocked_after) return {};
+  // Where answers are slow, silent ones take longer to show.
+  const bool is_deadlocked =
+      unexplained >= (alarmed_since_ ? with_slack(deadlocked_after) : deadlocked_after);
+  if (calm < settles_within && !is_deadlocked) return {};
   const std::vector<Rank> slow = signs_.in_state(RankState::slow, unexplained);
-  return slow.empty() && unexplained >= deadlocked_after ? awaited_ : slow;
+  return slow.empty() && is_deadlocked ? awaited_ : slow;
 }
 
 }  // namespace spikemux::group

@@ -118,6 +118,19 @@ bool LargeRun::all_know_that_datagrams_are_blocked() const {
   return all([](const Process& process) { return process.communicator->liveness().datagrams_blocked; });
 }
 
+std::set<Rank> LargeRun::named_in_pause(Rank paused, Duration lasts) {
+  std::set<Rank> named;
+  current_[paused]->pauses = 1;
+  measure_for(lasts, [&] {
+    for (const Rank observer : all_but({paused})) {
+      for (const Rank rank : current_[observer]->communicator->liveness().waiting_for) named.insert(rank);
+    }
+    return true;
+  });
+  timeline_.after(0s, [this, paused] { timeline_.unpause(*current_[paused]); });
+  return named;
+}
+
 double LargeRun::load_in_long_pause(Machine machine, Rank paused) {
   constexpr Duration measured = 8s;
   current_[paused]->pauses = 1;

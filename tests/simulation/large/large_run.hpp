@@ -37,6 +37,9 @@ class LargeRun {
   std::vector<Machine> draw_machines(Machine count);
 
   Capacity& capacity() { return network_.network().capacity(); }
+  void set_delay(Duration each_way) { network_.network().set_delay(each_way); }
+  /// All ranks that any other names while `paused` is so. The pause then ends.
+  std::set<Rank> named_in_pause(Rank paused, Duration lasts);
   /// The packets a second on a machine's link, once `paused` has been so for a while. The pause then ends.
   double load_in_long_pause(Machine machine, Rank paused);
 

@@ -223,6 +223,17 @@ TEST(LargeRuns, LeaveASlowLinkRoomInALongWait) {
   });
 }
 
+TEST(LargeRuns, NameNoHealthyRankOnASlowNetwork) {
+  for (const Duration delay : {50ms, 70ms, 100ms, 150ms}) {
+    const LargeRun whole(make_machines(16, 16), {}, [&](LargeRun& run) {
+      run.start();
+      run.set_delay(delay);
+      run.save();
+      EXPECT_EQ(run.named_in_pause(9, 20s), std::set<Rank>{9}) << delay / 1ms << " ms each way";
+    });
+  }
+}
+
 TEST(LargeRuns, KnockEverLessFromAMachineThatHearsNobody) {
   const auto knocks_in = [](Duration cut) {
     Costs costs;
