@@ -21,6 +21,8 @@ constexpr Duration patience_with_disk = 5s;
 constexpr Duration patience_after_failure = 15s;
 /// Its peers name the rank as silent by then.
 constexpr Duration longest_lack_of_service = 1s;
+/// On a slow network ranks are named late. The launchers must not wait for that.
+constexpr Duration longest_unexplained_wait = 3s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
 constexpr Duration missing_for_good = patience_with_missing_ranks - 2s;
 
@@ -217,7 +219,8 @@ Liveness Monitor::refresh_status() {
   const bool is_held_up = liveness.done_step == 0 || !liveness.waiting_for.empty();  // 0 in a recovery
   status.done_step = is_held_up ? step_while_held_up(liveness) : liveness.done_step;
   status.waiting_for = liveness.waiting_for;
-  if (is_usual_wait(liveness, status.state, progress_.last_step())) status.waiting_for.clear();
+  const bool is_usual = is_usual_wait(liveness, status.state, progress_.last_step());
+  if (is_usual) status.waiting_for.clear();
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
   // In a recovery, this machine may not yet know the last save. The done step falls before the epoch changes.
   if (liveness.done_step > 0) advanced_in_ = liveness.epoch;
@@ -238,7 +241,8 @@ Liveness Monitor::refresh_status() {
   if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
   // Any other machine would wait for the witness as well, so this one must not be evicted for it.
   notes_.has_held_up = awaits_witness ? Duration() : liveness.has_held_up;
-  notes_.waited = status.waiting_for.empty() ? Duration() : liveness.waited;
+  const bool is_long_wait = !is_usual && liveness.waited >= longest_unexplained_wait;
+  notes_.waited = is_long_wait || !status.waiting_for.empty() ? liveness.waited : Duration();
   notes_.misses_others = !liveness.waiting_for.empty() && !liveness.are_only_slow;
   notes_.unreachable = liveness.unreachable ? communicator_.machines().of(*liveness.unreachable) + 1 : 0;
   return liveness;
