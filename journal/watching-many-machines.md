@@ -50,7 +50,7 @@ About 18 s of what is left are the recovery's own collectives on that link.
 
 - A machine sends about three times as many messages in a wait as a follower did. A message has about 1 kB among 1,000 machines, so the bytes on a link do grow with the machines, by 25 a second for each.
 - Of more than nine machines, none is evicted in less than 2 s, and a cut link that nobody uses is not counted against either end.
-- With round trips above 50 ms, an eviction comes up to about 6 s later among 16 machines. At 200 ms, a dead rank is named after about 10 s, and was after 3 s ([bug 2704](bugs/2704-a-slow-network-names-healthy-ranks.md)).
+- With round trips above 50 ms, an eviction comes 5 to 8 s late among 13 to 16 machines. At 200 ms, a dead rank is named after about 10 s, and was after 3 s ([bug 2704](bugs/2704-a-slow-network-names-healthy-ranks.md)).
 - A process with many links notices the end of a cut later: after up to 50 ms for each link, and 2 s at most.
 - After a stall with more than 1 KiB under way, a link makes a system call for each KiB for 30 s.
 - A run without faults showed no cost beyond the noise. Four machines with 40,000 learning neurons and a save every 150 ms took 4.8, 4.9 and 5.8 s, and with 0.10.0 4.6, 5.2 and 5.5 s, on a busy computer.
