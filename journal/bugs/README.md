@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 147 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 4 | 124 |
+| [Starting and failing machines](#starting-and-failing-machines) | 4 | 126 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 1 | 9 |
 | [The library](#the-library) | 0 | 47 |
@@ -1306,6 +1306,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [2693](2693-own-copies-fill-the-queue.md) a run's own copies make a stop give up its save
 - [2701](2701-no-start-on-narrow-links.md) a run does not start on narrow links
 - [2702](2702-a-foreign-queue-stops-the-saving.md) another program's queue on a link all but stopped the saving
+- [2703](2703-a-slow-network-bars-evictions.md) a slow network bars evictions
+- [2704](2704-a-slow-network-names-healthy-ranks.md) a slow network names healthy ranks in place of a dead one
 - [2760](2760-a-short-pause-can-still-delay-the-naming.md) a short pause of all can still put the naming off beyond 2 s
 
 ## The Python package
