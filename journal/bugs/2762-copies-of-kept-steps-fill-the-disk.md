@@ -8,6 +8,6 @@
 
 **Fix.** It must also leave the room that the rest of the run needs: see [bug 2763](2763-copies-of-kept-steps-take-the-room-of-the-rest.md). Otherwise the step is named as lacking copies.
 
-That was too little, and it failed on a broken inode in the simulation's seed 1050000167. [Bug 2763](2763-copies-of-kept-steps-take-the-room-of-the-rest.md) has the rule that replaced it.
+A first fix left only three times the run's largest state, which was too little. With it, the simulation's seed 1050000167 failed on a broken inode. The likely cause is that it let an error of measuring the folder pass, which today's rule catches.
 
 **Test.** `KeptSteps.LeaveTheRoomForTheNextSaves`.

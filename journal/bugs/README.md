@@ -16,7 +16,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
 | [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
-| [PyNEST scripts](#pynest-scripts) | 7 | 305 |
+| [PyNEST scripts](#pynest-scripts) | 10 | 302 |
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 147 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
@@ -575,6 +575,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [2589](2589-aeif-fires-other-spikes-than-in-nest.md) **Open:** an `aeif` neuron with a `Delta_T` of 0 fires fewer spikes than in NEST
 - [2595](2595-a-copy-of-a-status-lacks-keys.md) **Open:** a loop over a status lacks keys without a word
 - [2621](2621-a-scripts-recovery-grows-with-its-age.md) **Open:** a script's recovery grows with its age
+- [2745](2745-a-new-first-disk-and-the-recorders-files.md) **Open:** with a new first disk, a script refuses its recorders' files
+- [2750](2750-a-sweep-does-not-mend-its-finished-trials.md) **Open:** a sweep does not mend its finished trials
+- [2752](2752-resume-and-a-machine-that-missed-a-short-job.md) **Open:** resume refuses a machine that missed a script's short job
 - [2800](2800-a-reward-within-a-sources-slice.md) **Open:** a reward in the slice of a source's spike acts a little later than in NEST
 - [2801](2801-a-pairing-that-nest-forgets.md) **Open:** a dopamine pairing counts twice where NEST has forgotten the spike
 - [2860](2860-a-plain-job-repeats-the-steps-of-a-side-folder.md) **Open:** a plain later job repeats the steps that a side folder has saved
@@ -875,14 +878,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [2742](2742-a-first-machine-that-missed-a-short-job.md) a first machine that missed a short job barred the script
 - [2743](2743-a-damaged-manifest-barred-a-script.md) a damaged run.json on the first machine barred the script
 - [2744](2744-a-restart-needed-room-for-a-third-copy.md) a restart needed room for a third copy of the answers
-- [2745](2745-a-new-first-disk-and-the-recorders-files.md) with a new first disk, a script refuses its recorders' files
 - [2746](2746-a-machine-that-ran-ahead-and-missed-a-job.md) a machine that ran ahead and missed a job barred the script
 - [2747](2747-a-kill-before-a-longer-tau-plus.md) a kill before a longer tau_plus left a run unfinished
 - [2748](2748-the-answer-to-an-earlier-change.md) a former first machine gave the answer to an earlier change
 - [2749](2749-a-later-job-after-a-start-anew.md) after a start anew, every later job was refused
-- [2750](2750-a-sweep-does-not-mend-its-finished-trials.md) a sweep does not mend its finished trials
 - [2751](2751-an-old-first-disk-refused-a-closed-loop.md) an old first disk refused a closed loop
-- [2752](2752-resume-and-a-machine-that-missed-a-short-job.md) resume refuses a machine that missed a script's short job
 - [2802](2802-rules-that-fitted-were-listed.md) a script with 2,049 `Connect`s of their own parameters began a hundred times as slowly
 
 ## Reading results
