@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cctype>
-#include <regex>
 #include <utility>
 
 #include "simulator/model/values/names.hpp"
@@ -160,10 +159,15 @@ bool has_name(std::string_view text, std::string_view name) {
 
 /// Such as `nanoamperes` or `timesteps`. Alone, `second` and `step` are plain words.
 bool is_spelt_out_unit(std::string_view word) {
-  static const std::regex spelt(
-      "(femto|pico|nano|micro|milli|time)(sec|second|step|amp|ampere|volt|siemens)s?|"
-      "(sec|second|step|tick|amp|ampere|volt|siemen)s");
-  return word == "SI" || std::regex_match(plain_name(word), spelt);
+  constexpr std::string_view prefixes[] = {"femto", "pico", "nano", "micro", "milli", "time"};
+  constexpr std::string_view stems[] = {"sec", "second", "step", "tick", "amp", "ampere", "volt", "siemen"};
+  const std::string plain = plain_name(word);
+  std::string_view stem = plain;
+  if (stem.ends_with('s')) stem.remove_suffix(1);
+  for (const std::string_view prefix : prefixes) {
+    if (stem.starts_with(prefix)) stem.remove_prefix(prefix.size());
+  }
+  return word == "SI" || (stem != plain && std::ranges::count(stems, stem) > 0);
 }
 
 bool is_unit_of_time(std::string_view word) {
