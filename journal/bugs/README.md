@@ -14,7 +14,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Disk space](#disk-space) | 6 | 38 |
 | [Earlier releases](#earlier-releases) | 0 | 60 |
 | [Edge files](#edge-files) | 0 | 47 |
-| [Forecasts and memory](#forecasts-and-memory) | 2 | 26 |
+| [Forecasts and memory](#forecasts-and-memory) | 2 | 27 |
 | [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
 | [PyNEST scripts](#pynest-scripts) | 10 | 302 |
 | [Reading results](#reading-results) | 1 | 57 |
@@ -467,6 +467,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2622](2622-a-replay-held-every-phase.md) a replay held the network once for each phase of a schedule
 - [2623](2623-a-replay-tabulated-every-step-of-a-modulator.md) `weights` of a long dopamine run needed memory for each step
 - [2632](2632-plan-missed-a-linear-models-coefficients.md) plan missed a linear model's coefficients
+- [2698](2698-the-program-outgrew-its-share-of-the-plan.md) the program itself took more memory than `plan` allowed for it
 
 ## Models and their simulation
 

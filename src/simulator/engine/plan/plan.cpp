@@ -27,7 +27,7 @@ namespace spikemux::sim {
 namespace {
 
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
-constexpr double process_bytes = 13e6;
+constexpr double process_bytes = 15e6;
 constexpr double worker_bytes = 0.5e6;
 /// A worker's StdpKernel.
 constexpr double learner_bytes = 0.9e6;
