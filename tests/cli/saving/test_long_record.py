@@ -38,7 +38,10 @@ def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(l
     sizes = [sum(file.stat().st_size for file in files) for files in segments]
     assert min(sizes) > 0
     assert 2.1 * sizes[0] < sum(sizes[1:]) < 3 * sizes[0]  # two copies of the head, and three of the rest
-    assert "--host-index 0" in lab.call("spikes", "disk2", expect=2).stderr
+    # Where the segments end depends on the saves' timing, so one more disk may happen to get them all.
+    for folder, size in zip(cluster.folders[1:], sizes[1:], strict=True):
+        done = lab.call("spikes", folder, "--neurons", 77, expect=0 if size == sizes[0] else 2)
+        assert done.stdout == spikes if size == sizes[0] else "--host-index 0" in done.stderr
 
     with segments[2][0].open("r+b") as file:
         file.seek(100)
