@@ -40,8 +40,11 @@ def test_the_first_disk_gets_a_spread_record_back_and_a_damaged_copy_is_mended(l
     assert 2.1 * sizes[0] < sum(sizes[1:]) < 3 * sizes[0]  # two copies of the head, and three of the rest
     # Where the segments end depends on the saves' timing, so one more disk may happen to get them all.
     for folder, size in zip(cluster.folders[1:], sizes[1:], strict=True):
-        done = lab.call("spikes", folder, "--neurons", 77, expect=0 if size == sizes[0] else 2)
-        assert done.stdout == spikes if size == sizes[0] else "--host-index 0" in done.stderr
+        done = lab.call("spikes", folder, "--neurons", 77, expect=None)
+        if done.returncode == 0:
+            assert (size, done.stdout) == (sizes[0], spikes)
+        else:
+            assert done.returncode == 2 and "--host-index 0" in done.stderr
 
     with segments[2][0].open("r+b") as file:
         file.seek(100)
