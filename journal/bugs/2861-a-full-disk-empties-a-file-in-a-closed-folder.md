@@ -1,12 +1,13 @@
-# Bug 2861: a full disk empties a recorder's file in a folder that cannot be written
+# Bug 2861: a full disk emptied a recorder's file in a folder that cannot be written
 
-**Open.** **Found** by a model that had not written the code, which read the changes to the tests since 0.10.0.
+**Found** by a model that had not written the code, which read the changes to the tests since 0.10.0.
 
-**How it shows.** With `overwrite_files`, the user may write a recorder's file but not its folder, and the disk has no room for the new text. `Simulate` raises the disk's error, and the file has lost its old text.
-The fix of [bug 704](704-full-disk-garbles-overwritten-file.md) had kept that. It was seen with a simulated refusal and a simulated full disk, not on a real one.
+**How it showed.** With `overwrite_files`, the user could write a recorder's file but not its folder, and the disk had no room for the new text. `Simulate` raised the disk's error, and the file had lost its old text.
+The fix of [bug 704](704-full-disk-garbles-overwritten-file.md) had kept that. It was seen with a simulated refusal and a simulated full disk.
 
-**Cause.** `_replacing` in `python/spikemux/nest/event_files.py` reserves the room in a temporary file beside the old one. If it may not make that, it reserves nothing. It then empties the file before it writes.
+**Cause.** `_replacing` in `python/spikemux/nest/event_files.py` reserves the room in a temporary file beside the old one. If it might not make that, it reserved nothing. It then emptied the file before it wrote.
 
-**Fix.** None has been tried. The room could be reserved behind the end of the file itself, with `FALLOC_FL_KEEP_SIZE`.
+**Fix.** In such a folder, the file itself gets as many empty lines as the new text has bytes. A failure cuts them off again, and a kill leaves the old trial with empty lines after it.
+`FALLOC_FL_KEEP_SIZE` would leave nothing, but not every file system has it.
 
-**Test.** `tests/python/test_nest_failed_calls.py`: `a_full_disk_keeps_all_files_in_a_folder_that_cannot_be_written` is a strict expected failure.
+**Test.** `tests/python/test_nest_failed_calls.py`: `a_full_disk_keeps_all_files_in_a_folder_that_cannot_be_written` and `a_folder_that_cannot_be_written_gets_the_same_new_texts`.

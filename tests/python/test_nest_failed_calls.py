@@ -18,7 +18,6 @@ from interruptions import (
     ctrl_c_raises,  # noqa: F401
     interrupted,
 )
-from known_bugs import demand, open_bug
 from live_scripts import (
     SEEDS,
     no_program_is_left,  # noqa: F401
@@ -140,7 +139,6 @@ def test_a_disk_without_room_for_a_new_text_keeps_all_files(nth, tmp_path, monke
     assert sizes[-2:] == [len(text) for text in results()[-1].values()]
 
 
-@open_bug(2861, "no room is reserved in a folder that cannot be written, so the old text is lost")
 def test_a_full_disk_keeps_all_files_in_a_folder_that_cannot_be_written(tmp_path, monkeypatch):
     def refuse(*_, real=tempfile.TemporaryFile, **keys):
         if keys.get("dir") == folder:
@@ -163,7 +161,23 @@ def test_a_full_disk_keeps_all_files_in_a_folder_that_cannot_be_written(tmp_path
     monkeypatch.setattr(Path, "open", opening)
     with pytest.raises(OSError, match="no space"):
         nest.Simulate(400)
-    demand(results()[-1] == before, results()[-1])
+    assert results()[-1] == before
+
+
+def test_a_folder_that_cannot_be_written_gets_the_same_new_texts(tmp_path, monkeypatch):
+    def refuse(*_, real=tempfile.TemporaryFile, **keys):
+        if keys.get("dir") == tmp_path.resolve() / "closed":
+            raise PermissionError(errno.EACCES, "not writable")
+        return real(*_, **keys)
+
+    def texts(name):
+        results = recorded(tmp_path / name, may_overwrite=True)
+        nest.Simulate(200)
+        nest.Simulate(50)
+        return list(results()[-1].values())
+
+    monkeypatch.setattr(tempfile, "TemporaryFile", refuse)
+    assert texts("closed") == texts("open")
 
 
 @pytest.mark.parametrize("function", ["posix_fallocate", "truncate"])

@@ -3,7 +3,7 @@
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from ..interrupts import uninterrupted
@@ -75,8 +75,13 @@ class EventFiles:
 def _replacing(path: Path, text: bytes) -> Iterator[None]:
     """In place, since the script may have it open. It is emptied first, so no kill leaves a mix of both."""
     with ExitStack() as room:
-        with suppress(PermissionError):  # The file may be all that the user may write there.
+        try:
             spare = room.enter_context(tempfile.TemporaryFile(dir=path.resolve().parent))
+        except PermissionError:  # The file may be all that the user may write there.
+            room.enter_context(_extending(path))
+            with path.open("ab") as file:
+                file.write(b"\n" * len(text))  # A kill leaves these, and readers of tables skip them.
+        else:
             os.posix_fallocate(spare.fileno(), 0, len(text))
         yield
     os.truncate(path, 0)
