@@ -135,10 +135,29 @@ nest.Simulate(50.0)
     assert ends == [SERVED] * 3
 
 
-@open_bug(2750, "a later job does not copy its finished trials to a new disk")
 def test_a_sweep_outlasts_the_loss_of_a_disk_after_each_job(tmp_path):
     for place, lost in ("1 1", 1), ("1 3", 0):
         assert job_on((0, 1), SWEEP, tmp_path, ended_in(place))[0][0] == 0
         shutil.rmtree(tmp_path / f"machine-{lost}/kept")
-    demand((tmp_path / "machine-1/kept/run-1/run.json").exists())
     assert job_on((0, 1), SWEEP, tmp_path) == [(0, undisturbed(SWEEP, tmp_path)), SERVED]
+    assert_equal_runs(tmp_path / "machine-0/kept", tmp_path / "good/kept")
+
+
+def test_a_sweep_goes_on_beyond_a_finished_trial_that_its_machines_cannot_mend(tmp_path):
+    text = SWEEP.replace("range(3)", "range(TRIALS)")
+    assert job_on((0, 1, 2, 3), f"TRIALS = 1{text}", tmp_path)[0][0] == 0
+    for trials, order in (2, (0, 4, 5, 6)), (3, (0, 4, 5, 6)):
+        ends = job_on(order, f"TRIALS = {trials}{text}", tmp_path)
+        assert ends == [(0, undisturbed(f"TRIALS = {trials}{text}", tmp_path)), *[SERVED] * 3]
+    assert "cannot renew its copies" in (tmp_path / "machine-0/errors").read_text()
+    assert_equal_runs(tmp_path / "machine-0/kept", tmp_path / "good/kept")
+
+
+@pytest.mark.parametrize("spares", ["0", "1"])
+def test_a_later_job_starts_no_finished_trial_that_all_machines_hold(spares, tmp_path):
+    def outcome():
+        ends = job_on(ALL, LOOP, tmp_path, options=("--spares", spares, "--evict-after", "60"))
+        return ends, sorted(tmp_path.glob("machine-*/kept/run-1/checkpoints/*"))
+
+    first = outcome()
+    assert first[0][0][0] == 0 and first[1] and outcome() == first

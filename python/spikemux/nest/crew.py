@@ -49,6 +49,10 @@ class Crew:
         self.machines, self.was_stopped = answer["machines"], False
         return dict(answer["options"]), answer["is_kept"]
 
+    def has_all_disks_of(self, folder: Path) -> bool:
+        """Of a finished run. It waits for the other machines."""
+        return bool(self._ask({"find": list(os.fsencode(folder))})["has_all_disks"])
+
     def check_start(self) -> None:
         """Raises if the run waits for a machine that will not come."""
         self._ask({})

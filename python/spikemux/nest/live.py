@@ -283,14 +283,23 @@ class LiveRun:
         self._parting_edit.leave(self._settings.step, "")
         self._parting_edit.note_end(self._settings.step)
         self._retrying(self._finish)
+        self._parting_edit.note_end(self._settings.step)  # A program that has only now started removes it.
 
     def _finish(self) -> None:
         with self._caught_up() as server:
-            if server.is_behind_earlier or (server.earlier and server.earlier.is_whole_run()):
+            if server.is_behind_earlier:
+                return
+            # Only a start gives a new disk its copies, without which the next loss would be the run's.
+            crew, is_whole = self._options.crew, server.earlier and server.earlier.is_whole_run()
+            if is_whole and (not crew or crew.has_all_disks_of(self._folder)):
                 return
             try:
                 server.require_whole_log()
                 server.finish()
+            except InputError as refusal:
+                if not is_whole:
+                    raise
+                say(f"{self._folder} has its results, but these machines cannot renew its copies: {refusal}")
             except RunStopped:  # It may have been killed with only its exit left to do.
                 if Run(self._folder).status().state != "finished":
                     raise

@@ -194,7 +194,8 @@ class Server:
         try:
             deque(self.ask(read_state(np.array([1]), "V_m")), 0)
         except SpikemuxError:
-            if self._status:  # Otherwise it has refused, or a signal has finished its run.
+            # Otherwise it has refused the question, or a signal has finished its run.
+            if self._status or (self._status is None and self.awaits_machines):
                 raise
 
     def finish(self) -> None:

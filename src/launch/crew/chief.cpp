@@ -14,6 +14,7 @@
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/secret.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -131,6 +132,7 @@ class Chief {
   Packet answer_to(const Packet& question) try {
     if (question.contains("begin"))
       return begin_run(question["begin"], question["run"], path_in(question["model"]));
+    if (question.contains("find")) return find_run(path_in(question["find"]));
     if (question.contains("dismiss")) return dismiss_run(path_in(question["dismiss"]));
     check_start();
     return Packet::object();
@@ -152,6 +154,16 @@ class Chief {
     options["processes"] = processes;
     options["script_run"] = order_.run;
     return {{"machines", order_.machines.size()}, {"options", options}, {"is_kept", kept_id != 0}};
+  }
+
+  /// Whether the machines still have as many disks with the finished run in `folder` as it had at its end.
+  Packet find_run(const Path& folder) {
+    order_.folder = folder.filename();
+    call_roll();
+    const StoredSteps own = stored_steps(*make_system_disk(), folder);
+    const MachineSet holders =
+        others([&](const Member& each) { return each.report.held.epoch == own.epoch; });
+    return {{"has_all_disks", 1 + holders.size() >= own.disks}};
   }
 
   /// The id of a run of that model which the members hold, as after the loss of the script's disk, or else 0.

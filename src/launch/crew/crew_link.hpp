@@ -30,6 +30,7 @@ struct CrewOrder {
 struct HeldRun {
   std::uint64_t id = 0;
   Digest model = 0;
+  Epoch epoch = 0;  ///< The last in which that disk has taken part.
 };
 
 struct CrewReport {

@@ -11,6 +11,7 @@
 #include "launch/status/outcome.hpp"
 #include "launch/system/secret.hpp"
 #include "launch/system/signals.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -95,7 +96,13 @@ class Member {
   HeldRun run_in(const std::string& folder) const try {
     if (!options_.keeps_runs || folder.empty()) return {};
     const Manifest manifest = readable_manifest(request_.folder / folder).value_or(Manifest());
-    return {manifest.run, manifest.model};
+    HeldRun held{manifest.run, manifest.model};
+    try {
+      held.epoch = stored_steps(*make_system_disk(), request_.folder / folder).epoch;
+    } catch (const Error&) {  // It still holds the run's model.
+      held.epoch = 0;
+    }
+    return held;
   } catch (const Error&) {  // The run's start tells of that.
     return {};
   }
