@@ -39,9 +39,9 @@ class Yardstick {
           std::min({rest, 1e-3, stride_mv / speed(), 0.02 * capacitance_ / (y_[g] + y_[g + 1] + y_[g + 3])});
       substep(h);
       rest -= h;
-      if (delta_ > 0 && y_[v] >= ceiling_) fire();
+      if (resets_within_ && y_[v] >= ceiling_) fire();
     }
-    if (delta_ == 0 && held_steps_ == 0 && y_[v] >= threshold_) fire();
+    if (!resets_within_ && held_steps_ == 0 && y_[v] >= threshold_) fire();
     held_steps_ = std::max(held_steps_ - 1, 0);
     const bool is_alpha = model_.populations[0].model->name.ends_with("alpha");
     for (const std::size_t i : {0, 1}) {
@@ -89,7 +89,9 @@ class Yardstick {
 
   const Model& model_;
   double capacitance_ = value("C_m"), leak_ = value("g_L"), resting_ = value("E_L"), bias_ = value("I_e");
-  double threshold_ = value("V_th"), ceiling_ = value("V_peak", threshold_), delta_ = value("Delta_T");
+  double threshold_ = value("V_th"), delta_ = value("Delta_T");
+  bool resets_within_ = delta_ > 0 || (value("tau_w") > 0 && value("t_ref") == 0 && value("V_reset") < threshold_);
+  double ceiling_ = resets_within_ && delta_ == 0 ? threshold_ : value("V_peak", threshold_);
   double coupling_ = value("a"), tau_w_ = value("tau_w", 1);
   std::array<double, 4> taus_ = {value("tau_syn_ex"), value("tau_syn_in"), value("tau_sfa", 1),
                                  value("tau_rr", 1)};
@@ -149,7 +151,8 @@ TEST(MembraneSeries, FollowsTheEquationOfTheAdaptiveNeuronsThroughTheirSpikes) {
          {Case{"I_e = 900"}, Case{"I_e = 1500, t_ref = 2", 5}, Case{"I_e = 60000"},
           Case{"tau_syn_ex = 1, tau_syn_in = 1, t_ref = 0.5", 1000}, Case{"I_e = 1500, V_peak = -45", 5},
           Case{"I_e = 3000, Delta_T = 0.01, V_peak = -50", 10},
-          Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3", 5}, Case{"I_e = 900, g_L = 0, V_peak = -40", 1},
+          Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3", 5}, Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3, t_ref = 1", 5},
+ Case{"I_e = 900, Delta_T = 0, V_reset = -50"}, Case{"I_e = 60000, Delta_T = 0"}, Case{"I_e = 900, g_L = 0, V_peak = -40", 1},
           Case{"I_e = 900, V_reset = -46, tau_w = 20, b = 150"}}) {
       for (const double step_ms : {0.1, 1.0}) expect_close(name, given, step_ms, 5e-5, 2e-6);
     }

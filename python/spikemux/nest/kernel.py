@@ -17,6 +17,7 @@ from .catalog import Catalog
 from .connect import Connector
 from .delays import SHORTEST, DelayRange
 from .description import Description
+from .endless_resets import EndlessResets
 from .errors import NESTError, ResultsNeeded, unsupported
 from .footprints import are_equal
 from .last_spikes import LastSpikes
@@ -62,6 +63,7 @@ class Kernel:
         self.memo = Memo()
         self.changes = 0  # The calls so far that may have changed the model.
         self.new_state = NewState()
+        self._endless_resets = EndlessResets()
         self.waves = Waves(self.nodes, self.settings)
         self.follows_calcium = True  # Until the script sets it, or its parameters, after a Simulate.
         self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
@@ -127,6 +129,7 @@ class Kernel:
         steps = Window(settings.step, settings.step + settings.steps_in(duration_ms, "the time to simulate"))
         if steps:
             preparation.check(steps)
+            self._endless_resets.refuse(self.nodes.populations, settings)
         if self.learned:
             self.learned.singles.before_simulating()
         settings.seeding.lend(pending)
@@ -185,6 +188,7 @@ class Kernel:
 
     def note_set(self, population: Neurons) -> None:
         self._description.note_change(population)
+        self._endless_resets.note_set(population)
 
     def state(self, population: Neurons, key: str, offsets: NDArray[Any]) -> NDArray[Any]:
         """After a Simulate."""

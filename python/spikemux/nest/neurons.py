@@ -148,6 +148,11 @@ class Neurons:
             self._draws[key] = value, cache(partial(drawn_values, value, self.size, settings))
         return self._draws[key][1]
 
+    def column(self, key: str, settings: Settings) -> NDArray[Any]:
+        """For a check of our own, which is no use of a random value by the script."""
+        draws = self.draws(key, settings)
+        return np.broadcast_to(draws() if draws else self.values[key], self.size)
+
     def _listed(self, key: str, settings: Settings) -> NDArray[Any]:
         self._note_use(key, settings)
         value = self.values[key]

@@ -11,7 +11,9 @@
 #include "launch/conversion/earlier_neurons.hpp"
 #include "launch/conversion/earlier_options.hpp"
 #include "launch/conversion/earlier_weights.hpp"
+#include "launch/conversion/edited_models.hpp"
 #include "launch/conversion/mistakes_of_0_10_0.hpp"
+#include "launch/conversion/mistakes_of_0_11_0.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/spares.hpp"
 #include "launch/status/report_file.hpp"
@@ -196,33 +198,12 @@ bool may_have_model_of_another_step(const StoredRun& run) {
   return taken != wanted;
 }
 
-/// Visits each model that a script has made on its way, since a later edit may have taken a value back.
-/// Returns the last.
-sim::Model after_edits(const StoredRun& run,
-                       const std::function<void(const sim::Model&, const sim::Edit&)>& visit) {
-  sim::Model model = run.model;
-  model.is_branch = true;  // as for the script's engine
-  sim::LogReader log(sim::best_log_in(run.text.copy));
-  while (const std::optional<sim::LogEntry> entry = log.next()) {
-    if (entry->kind != sim::EntryKind::edit) continue;
-    std::optional<sim::Edit> edit;
-    try {
-      edit.emplace(model, entry->body);
-    } catch (const InputError&) {  // Whoever goes on with the run meets that refusal too. Readers must not.
-      break;
-    }
-    edit->apply(model);
-    visit(model, *edit);
-  }
-  return model;
-}
-
 bool had_extreme_conductances(const StoredRun& run) {
   KnownFans known;
   bool found = has_extreme_conductances(run.model, known) ||
                (run.model.origin && has_extreme_conductances(run.model.origin->model, known));
   if (run.manifest.has_changes()) {
-    after_edits(run, [&](const sim::Model& model, const sim::Edit& /*edit*/) {
+    after_edits(run.model, run.text, [&](const sim::Model& model, const sim::Edit& /*edit*/) {
       found = found || has_extreme_conductances(model, known);
     });
   }
@@ -270,7 +251,7 @@ constexpr Mistake mistakes[] = {
 sim::Quirks quirks_of_edits(const StoredRun& run) {
   sim::Quirks found;
   bool has_new_weights = false;
-  const sim::Model model = after_edits(run, [&](const sim::Model& edited, const sim::Edit& edit) {
+  const sim::Model model = after_edits(run.model, run.text, [&](const sim::Model& edited, const sim::Edit& edit) {
     found = found.with(quirks_of_neurons(edited, edit.renewal()));
     has_new_weights = has_new_weights || edit.needs_build();
   });
@@ -505,15 +486,20 @@ bool has_touched(const ModelMistake& mistake, const StoredText& text, const Mani
   return false;
 }
 
-void add_mistakes_of_0_10_0(const StoredText& text, const std::optional<FoundOrigin>& origin,
-                            Manifest& manifest) {
+void add_those_of(std::span<const ModelMistake> listed, const StoredText& text,
+                  const std::optional<FoundOrigin>& origin, Manifest& manifest) {
   const Manifest stored = manifest;
-  for (const ModelMistake& mistake : mistakes_of_0_10_0()) {
+  for (const ModelMistake& mistake : listed) {
     const bool is_origins = origin && origin->earlier_results.find(mistake.reason) != std::string::npos;
     if (is_origins || has_touched(mistake, text, stored)) add_reason(mistake.reason, true, manifest);
   }
-  if (const std::optional<Digest> digest = digest_without_padding(text, stored))
-    manifest.copy_digest = digest;
+}
+
+void add_mistakes_of_0_10_0(const StoredText& text, const std::optional<FoundOrigin>& origin,
+                            Manifest& manifest) {
+  const std::optional<Digest> digest = digest_without_padding(text, manifest);
+  add_those_of(mistakes_of_0_10_0(), text, origin, manifest);
+  if (digest) manifest.copy_digest = digest;
 }
 
 }  // namespace
@@ -538,6 +524,7 @@ void add_mistakes(const Path& folder, const StoredText& text, Manifest& manifest
   const std::optional<FoundOrigin> origin = judged_origin(folder, manifest);
   if (may_have_mistakes_up_to_0_9_0(manifest)) add_mistakes_up_to_0_9_0(folder, text, origin, manifest);
   if (manifest.judged_for <= 5) add_mistakes_of_0_10_0(text, origin, manifest);
+  if (manifest.judged_for <= 6) add_those_of(mistakes_of_0_11_0(), text, origin, manifest);
   manifest.judged_for = launch::known_mistakes;
 }
 

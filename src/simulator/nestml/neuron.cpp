@@ -5,6 +5,7 @@
 
 #include "simulator/equations/compile.hpp"
 #include "simulator/equations/neuron_equations.hpp"
+#include "simulator/nestml/library.hpp"
 #include "simulator/nestml/neuron_step.hpp"
 
 namespace spikemux::sim::nestml {
@@ -241,7 +242,7 @@ class Builder {
     model.variables = variable::common + made_.equations.variables;
     model.coefficients = coefficient::common + made_.equations.coefficients;
     model.equations = &made_.equations;
-    model.content = model_.digest;
+    model.content = earlier_library_digest(source_).value_or(model_.digest);
     model.port_names = made_.port_names;
   }
 

@@ -2,7 +2,8 @@
 // has the currents g_L Delta_T e^((V - V_th) / Delta_T) and -w, where tau_w dw/dt = a (V - E_L) - w.
 //
 // At the moment at which V reaches V_peak, it is reset and w grows by b, so a neuron may fire several times
-// in a step. With a Delta_T of 0 it fires at the end of a step, if it is then at V_th.
+// in a step. With a Delta_T of 0 that moment is the one at which it reaches V_th. But if it then rests, or is
+// not reset below V_th, it gains nothing by the rest of the step, and fires at the step's end.
 #if defined(SPIKEMUX_NEURONS_ADAPTIVE_EXPONENTIAL_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SPIKEMUX_NEURONS_ADAPTIVE_EXPONENTIAL_INL
 #undef SPIKEMUX_NEURONS_ADAPTIVE_EXPONENTIAL_INL
@@ -55,10 +56,12 @@ struct AdaptiveExponential : ConductanceNeuron {
     const bool explodes = p[g_L] * p[Delta_T] > 0;
     const double beyond_return =
         explodes ? p[V_th] + p[Delta_T] * math::log(p[C_m] / (p[g_L] * last_ms)) : infinity;
-    c[ceiling] = std::min(p[V_peak], beyond_return) - p[E_L];
+    const bool peaks_at_onset = p[Delta_T] == 0 && p[t_ref] == 0 && p[V_reset] < p[V_th];
+    const bool resets_within = p[Delta_T] > 0 || peaks_at_onset;
+    c[ceiling] = (peaks_at_onset ? p[V_th] : std::min(p[V_peak], beyond_return)) - p[E_L];
     c[onset] = c[threshold];
-    if (p[Delta_T] > 0) c[threshold] = infinity;
-    c[peak] = p[Delta_T] > 0 ? c[ceiling] : infinity;
+    if (resets_within) c[threshold] = infinity;
+    c[peak] = resets_within ? c[ceiling] : infinity;
     c[onset_current] = p[g_L] * p[Delta_T];
     c[sharpness] = explodes ? 1 / p[Delta_T] : 0;
     c[sight] = explodes ? 8 * p[Delta_T] : infinity;

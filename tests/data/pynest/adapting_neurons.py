@@ -14,7 +14,7 @@ aeif[-1].set(Delta_T=0.5, V_peak=-30.0)
 neurons = alpha + sfa + aeif
 nest.Connect(neurons, neurons, syn_spec={"weight": draw.integers(-4, 8, (13, 13)) / 4})
 nest.Connect(nest.Create("dc_generator", params={"amplitude": 60.0, "start": 30.0}), neurons)
-linear = nest.Create("aeif_cond_exp", params={"I_e": 1000.0, "Delta_T": 0.0})
+linear = nest.Create("aeif_cond_exp", params={"I_e": 1000.0, "Delta_T": 0.0, "t_ref": 0.1})
 recorder = nest.Create("spike_recorder")
 nest.Connect(neurons + linear, recorder)
 

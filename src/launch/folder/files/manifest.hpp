@@ -17,7 +17,7 @@ inline constexpr int manifest_format = 5;
 /// Of a run that this release begins.
 inline constexpr std::uint64_t own_salt = 81;
 /// Counts the releases that have mended wrong results since 0.7.1: see conversion/judgement.hpp.
-inline constexpr std::uint32_t known_mistakes = 6;
+inline constexpr std::uint32_t known_mistakes = 7;
 
 inline constexpr const char* model_name = "model.toml";
 /// In the copy of a converted run's model, a file of this name takes the place of the earlier release's.

@@ -33,11 +33,12 @@ std::optional<std::string> text_of(const std::filesystem::path& folder, const st
   return {};
 }
 
-/// Whether another file has been named since the text was given.
+/// Whether another file has been named since the text was given, or the library has mended it.
 bool is_outdated(const toml::table& model) {
   const toml::node *file = model.get("file"), *text = model.get("text"), *source = model.get("text_of");
   if (file == nullptr || text == nullptr || is_from_option(*text)) return false;
-  return is_from_option(*file) || (source != nullptr && !are_equal(source, file));
+  return is_from_option(*file) || (source != nullptr && !are_equal(source, file)) ||
+         nestml::is_earlier_library_text({file->value_or(std::string()), text->value_or(std::string())});
 }
 
 }  // namespace

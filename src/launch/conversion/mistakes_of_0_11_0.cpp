@@ -1,0 +1,18 @@
+#include "launch/conversion/mistakes_of_0_11_0.hpp"
+
+#include <vector>
+
+#include "launch/conversion/earlier_resets.hpp"
+
+namespace spikemux::conversion {
+
+std::span<const ModelMistake> mistakes_of_0_11_0() {
+  static const std::vector<ModelMistake> mistakes = {
+      {"in releases up to 0.11.0, an aeif neuron with a Delta_T and a t_ref of 0 was reset late, and fired too "
+       "few spikes",
+       was_reset_late},
+  };
+  return mistakes;
+}
+
+}  // namespace spikemux::conversion
