@@ -387,3 +387,12 @@ model = { file = "cell.nestml", text_of = "cell.nestml", text = "model cell:\\n 
     model.document["population"][0]["model"]["file"] = str(tmp_path / "cell.nestml")
     run = spikemux.run(model.save(tmp_path / "saved.toml"), tmp_path / "run", workers=1, progress=False)
     assert run.traces("meter")["x"][0] == 2
+
+
+def test_a_written_model_keeps_its_modules_text_without_the_file(tmp_path):
+    (tmp_path / "cell.nestml").write_text("model cell:\n state:\n  x real = 2\n")
+    text = "generate_nest_target('cell.nestml')\nnest.Install('nestmlmodule')\nnest.Create('cell')\nnest.Simulate(1)"
+    written = run_text(IMPORTS + text, "--write-model", "model.toml", folder=tmp_path)
+    assert written.returncode == 0, written.stderr
+    (tmp_path / "cell.nestml").unlink()
+    spikemux.run(tmp_path / "model.toml", tmp_path / "run", workers=1, progress=False)

@@ -90,7 +90,8 @@ class Yardstick {
   const Model& model_;
   double capacitance_ = value("C_m"), leak_ = value("g_L"), resting_ = value("E_L"), bias_ = value("I_e");
   double threshold_ = value("V_th"), delta_ = value("Delta_T");
-  bool resets_within_ = delta_ > 0 || (value("tau_w") > 0 && value("t_ref") == 0 && value("V_reset") < threshold_);
+  bool resets_within_ = delta_ > 0 ||
+                        (value("tau_w") > 0 && value("t_ref") == 0 && value("V_reset") < threshold_);
   double ceiling_ = resets_within_ && delta_ == 0 ? threshold_ : value("V_peak", threshold_);
   double coupling_ = value("a"), tau_w_ = value("tau_w", 1);
   std::array<double, 4> taus_ = {value("tau_syn_ex"), value("tau_syn_in"), value("tau_sfa", 1),
@@ -151,8 +152,10 @@ TEST(MembraneSeries, FollowsTheEquationOfTheAdaptiveNeuronsThroughTheirSpikes) {
          {Case{"I_e = 900"}, Case{"I_e = 1500, t_ref = 2", 5}, Case{"I_e = 60000"},
           Case{"tau_syn_ex = 1, tau_syn_in = 1, t_ref = 0.5", 1000}, Case{"I_e = 1500, V_peak = -45", 5},
           Case{"I_e = 3000, Delta_T = 0.01, V_peak = -50", 10},
-          Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3", 5}, Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3, t_ref = 1", 5},
- Case{"I_e = 900, Delta_T = 0, V_reset = -50"}, Case{"I_e = 60000, Delta_T = 0"}, Case{"I_e = 900, g_L = 0, V_peak = -40", 1},
+          Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3", 5},
+          Case{"I_e = 1500, Delta_T = 0, V_peak = -50.3, t_ref = 1", 5},
+          Case{"I_e = 900, Delta_T = 0, V_reset = -50"}, Case{"I_e = 60000, Delta_T = 0"},
+          Case{"I_e = 900, g_L = 0, V_peak = -40", 1},
           Case{"I_e = 900, V_reset = -46, tau_w = 20, b = 150"}}) {
       for (const double step_ms : {0.1, 1.0}) expect_close(name, given, step_ms, 5e-5, 2e-6);
     }

@@ -4,7 +4,7 @@ import shlex
 from dataclasses import replace
 from pathlib import Path
 
-from ..model import Model
+from ..model import DEFINED_KINDS, Model, Table
 from ..runs import plan
 from .further_models import mark_as_written, refuse_users_file
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
@@ -68,6 +68,8 @@ class ModelWriter:
         ]
         simulation = document["simulation"] | duration
         model.document = document | {"simulation": simulation, "population": populations}
+        for kind in filter(model.document.get, DEFINED_KINDS):
+            model.document[kind] = list(map(_with_its_text, model.document[kind]))
         model.document["listed_draws"] = self._listed.table(seed)
         file = self._files.save(model, self._file(number).absolute())
         if number > 0:
@@ -94,6 +96,14 @@ class ModelWriter:
                 shlex.join(["spikemux", *start, str(self._file(number - 1)), "--out", f"run-{number}"])
             )
         return "\n  ".join(lines)
+
+
+def _with_its_text(section: Table) -> Table:
+    """A module's text holds even if its file has changed since, which `text_of` tells the program."""
+    model = section.get("model")
+    if not isinstance(model, dict) or "text" not in model:
+        return section
+    return section | {"model": model | {"text_of": model["file"]}}
 
 
 def _extend(stages: list[Stage], stage: Stage, settled: int) -> None:

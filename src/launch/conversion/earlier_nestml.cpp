@@ -115,6 +115,12 @@ bool may_have_lost_large_draws(const StoredText& text, const Manifest& /*manifes
   });
 }
 
+bool clips_on_receive(const StoredText& text, const Manifest& /*manifest*/) {
+  return std::ranges::any_of(own_texts(text, "population"), [&](const sim::nestml::Source& source) {
+    return !sim::nestml::define_neuron(source, step_ms_of(text))->equations->clipped.empty();
+  });
+}
+
 bool has_noise_of_another_stream(const StoredText& text, const Manifest& manifest) {
   if (defined_sections(text.document, "population").empty()) return false;
   const sim::Model model = text.model(manifest.quirks);

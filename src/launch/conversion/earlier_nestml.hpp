@@ -9,6 +9,7 @@ bool has_text_that_is_refused(const StoredText& text, const launch::Manifest& ma
 bool has_misread_text(const StoredText& text, const launch::Manifest& manifest);
 bool may_have_missed_bounds(const StoredText& text, const launch::Manifest& manifest);
 bool may_have_lost_large_draws(const StoredText& text, const launch::Manifest& manifest);
+bool clips_on_receive(const StoredText& text, const launch::Manifest& manifest);
 bool has_noise_of_another_stream(const StoredText& text, const launch::Manifest& manifest);
 bool has_noise_of_two_seeds(const StoredText& text, const launch::Manifest& manifest);
 bool has_padded_arrays(const StoredText& text, const launch::Manifest& manifest);

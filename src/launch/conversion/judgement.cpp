@@ -251,10 +251,11 @@ constexpr Mistake mistakes[] = {
 sim::Quirks quirks_of_edits(const StoredRun& run) {
   sim::Quirks found;
   bool has_new_weights = false;
-  const sim::Model model = after_edits(run.model, run.text, [&](const sim::Model& edited, const sim::Edit& edit) {
-    found = found.with(quirks_of_neurons(edited, edit.renewal()));
-    has_new_weights = has_new_weights || edit.needs_build();
-  });
+  const sim::Model model =
+      after_edits(run.model, run.text, [&](const sim::Model& edited, const sim::Edit& edit) {
+        found = found.with(quirks_of_neurons(edited, edit.renewal()));
+        has_new_weights = has_new_weights || edit.needs_build();
+      });
   // Only the last weights, since drawing them may take seconds.
   if (has_new_weights && rounded_small_weights(model)) found.add(Quirk::rounded_weights);
   return found;

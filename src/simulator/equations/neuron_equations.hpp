@@ -50,6 +50,7 @@ struct NeuronEquations {
   bool takes_current = false;
   std::vector<std::string> ports;       ///< One name for each receptor_type.
   std::vector<std::string> conditions;  ///< Where each stands.
+  std::vector<std::string> clipped;     ///< The variables that an onReceive clips, each with that place.
   equations::Program check;             ///< From the parameters to whether each holds.
   equations::Program matrix;            ///< From the parameters to the linear systems' matrices.
   /// From the parameters and each matrix's propagators() to the variables and the coefficients.

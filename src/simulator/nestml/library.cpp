@@ -40,7 +40,8 @@ bool is_earlier_library_text(const Source& source) {
 
 std::optional<Digest> earlier_library_digest(const Source& source) {
   const std::optional<Digest> earlier = digest_before_mend(source.file);
-  return earlier && has_digest(source, parse(library_text(source.file).value(), "").digest) ? earlier : std::nullopt;
+  return earlier && has_digest(source, parse(library_text(source.file).value(), "").digest) ? earlier
+                                                                                            : std::nullopt;
 }
 
 }  // namespace spikemux::sim::nestml

@@ -231,6 +231,9 @@ class Builder {
     if (ports.size() > 1) made_.port_names.assign(ports.begin(), ports.end());
     made_.equations.takes_current =
         std::ranges::count(model_.ports, InputPort::Takes::current, &InputPort::takes) > 0;
+    for (const auto& [name, place] : step.clipped())
+      made_.equations.clipped.push_back(
+          fmt::format("{} at {}", public_name(name), describe(source_.file, place)));
     made_.equations.verdict = findings_.verdict(source_.file);
     NeuronModel& model = made_.model;
     model.name = kept(model_.name);

@@ -1,6 +1,7 @@
 #include "simulator/nestml/neuron_step.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "simulator/equations/neuron_equations.hpp"
@@ -49,6 +50,10 @@ NeuronStep::NeuronStep(const Definition& model, Graph& graph, Interpreter& inter
   for (const Handler& handler : model.on_condition) {
     interpreter.charge(interpreter.globals.size(), handler.trigger.place);
     interpreter.run_where(interpreter.truth_of(handler.trigger), handler.body);
+  }
+  if (!clipped_.empty()) {  // Only now, so that no statement can overwrite it. It stops the run.
+    Node& variable = interpreter.globals.at(clipped_.begin()->first).node;
+    variable = graph.select(is_undecided_, graph.number(std::numeric_limits<double>::quiet_NaN()), variable);
   }
   phase_ = Phase::over;
 }
@@ -166,8 +171,25 @@ void NeuronStep::receive_each(const Handler& handler, Node sum, int sign) {
     }
     const Node value = graph_.substitute({&variable.node, 1}, values).front();
     Node& node = interpreter_.globals.at(name).node;
+    if (unbounded != variable.node) {
+      equations::Substitution without_spikes = values;
+      without_spikes[weight] = zero;
+      watch_bound(name, handler.trigger.place, node,
+                  graph_.substitute({&variable.node, 1}, without_spikes).front(),
+                  graph_.substitute({&unbounded, 1}, values).front());
+    }
     node = unbounded == variable.node ? value : graph_.select(sum, value, node);
   }
+}
+
+/// If spikes move a variable towards a bound that it lies beyond, the first may lift it there and the others
+/// go on from it. No sum tells that.
+void NeuronStep::watch_bound(const std::string& name, Place place, Node before, Node clipped, Node moved) {
+  const auto less = [&](Node a, Node b) { return graph_.apply(Op::less, a, b); };
+  const Node rises = graph_.multiply(less(before, clipped), less(before, moved));
+  const Node falls = graph_.multiply(less(clipped, before), less(moved, before));
+  is_undecided_ = graph_.add(is_undecided_, graph_.add(rises, falls));
+  clipped_.emplace(name, place);
 }
 
 std::optional<Value> NeuronStep::call(const Expression& call) {

@@ -23,6 +23,8 @@ class NeuronStep {
   /// The variables at the step's start.
   const Scope& before() const { return before_; }
   Node spikes() const;
+  /// The variables that an onReceive clips, and where.
+  const std::map<std::string, Place>& clipped() const { return clipped_; }
   /// If it draws random numbers, the leaves that shift them: see uniform().
   struct Shifts {
     Node parameter, to_place;
@@ -40,6 +42,7 @@ class NeuronStep {
   Signs signs_of(const InputPort& port, Signs sums, bool has_partner) const;
   void receive(const Handler& handler);
   void receive_each(const Handler& handler, Node sum, int sign);
+  void watch_bound(const std::string& name, Place place, Node before, Node clipped, Node moved);
   std::optional<Value> call(const Expression& call);
   Value draw(const Expression& call);
   Node uniform();
@@ -57,6 +60,8 @@ class NeuronStep {
   Scope before_;
   Phase phase_ = Phase::update;
   std::optional<std::pair<std::string, Node>> arriving_;  ///< The port and the weight of get_weight().
+  std::map<std::string, Place> clipped_;
+  Node is_undecided_ = zero;  ///< Whether the step's single spikes would tell more than their sums.
   std::size_t draws_ = 0;
   std::optional<Shifts> shifts_;
 };

@@ -6,7 +6,6 @@ import re
 import shutil
 
 import pytest
-from known_bugs import demand, open_bug
 
 COPYING = """model cell:
     parameters:
@@ -233,15 +232,31 @@ def test_plan_counts_each_coefficient_that_a_drawn_parameter_enters(lab):
     assert planned_bytes("uniform(1, 2)") - planned_bytes(1.5) == pytest.approx(size * count**2 * 8, rel=0.1)
 
 
-@open_bug(2824, "a variable that is beyond its bound gets a step's spikes as one")
-def test_each_spike_of_a_step_meets_the_bound(lab):
+@pytest.mark.parametrize("command", ["run", "reference"])
+@pytest.mark.parametrize(
+    ("first", "weight", "further", "last"),
+    [
+        (-5, 1, "", None),
+        (15, -1, "", None),
+        (-5, 1, " onCondition(t > 0 ms):\n  x = -5\n", None),
+        (-5, -1, "", 0),
+        (15, 1, "", 10),
+        (0, 1, "", 2),
+        (9, 1, "", 10),
+        (-5, 1, " update:\n  x = max(0, x)\n", 2),
+    ],
+)
+def test_spikes_meet_a_bound_as_if_one_by_one_or_the_run_stops(lab, command, first, weight, further, last):
     (lab.path / "a.nestml").write_text(
-        "model m:\n state:\n  x real = -5\n input:\n  spikes <- spike\n"
-        " onReceive(spikes):\n  x = max(0, x + get_weight(spikes, t))\n"
+        f"model m:\n state:\n  x real = {first}\n input:\n  spikes <- spike\n"
+        f" onReceive(spikes):\n  x = min(10, max(0, x + get_weight(spikes, t)))\n{further}"
     )
     write(lab, 'model = "a.nestml"', duration=4)
-    spike = '{ model = "spike_generator", target = "n", spike_times = [1], weight = 1 }'
+    spike = f'{{ model = "spike_generator", target = "n", spike_times = [1], weight = {weight} }}'
     with (lab.path / "model.toml").open("a") as file:
         file.write(f"stimulus = [{spike}, {spike}]\n")
-    done = lab.call("run", "model.toml", "--out", "run", expect=None)
-    demand("onReceive" in done.stderr or last_sample(lab, "run") == 1)
+    done = lab.call(command, "model.toml", "--out", "run", expect=None)
+    if last is None:
+        assert done.returncode != 0 and "x at a.nestml:6" in done.stderr
+    else:
+        assert last_sample(lab, "run") == last

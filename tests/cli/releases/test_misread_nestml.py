@@ -2,10 +2,10 @@
 
 import re
 import tarfile
+import tomllib
 
 import pytest
 from earlier import ACCEPT, DATA, DOUBT
-from known_bugs import demand, open_bug
 
 
 @pytest.fixture
@@ -68,10 +68,22 @@ def test_a_run_whose_ceiling_was_not_seen_goes_on_exactly(runs, run):
     runs.call("compare", run, "whole")
 
 
-@open_bug(2831, "another file in a copy of an earlier release's model runs the old text")
-def test_another_file_in_a_copy_brings_its_own_text(runs):
+@pytest.mark.parametrize("name", ["other", "missing"])
+def test_another_file_in_a_copy_does_not_run_the_old_text(runs, name):
     (runs.path / "other.nestml").write_text("model cell:\n state:\n  x real = 7\n")
     stored = (runs.path / "plain/model/model.toml").read_text()
-    (runs.path / "copy.toml").write_text(re.sub(r"(file = .)cell", r"\1other", stored))
-    done = runs.call("run", "copy.toml", "--out", "edited", expect=None)
-    demand("other.nestml" in done.stderr or samples(runs, "edited") == [7, 7])
+    (runs.path / "copy.toml").write_text(re.sub(r"(file = .)cell", rf"\1{name}", stored))
+    for command in ("run", "copy.toml"), ("reference", "copy.toml"):
+        assert f"not in its file '{name}.nestml'" in runs.call(*command, "--out", "edited", expect=2).stderr
+    runs.call("branch", "plain", "--model", "copy.toml", "--out", "edited", "--duration", 4, expect=2)
+
+
+def test_a_copy_runs_if_it_is_unedited_or_its_text_is_beyond_doubt(runs):
+    stored = (runs.path / "plain/model/model.toml").read_text()
+    edited = stored.replace("size = 1", "size = 2")
+    for name, text in {"same": stored, "fileless": re.sub(r"file = .cell.nestml.,?", "", edited)}.items():
+        (runs.path / f"{name}.toml").write_text(text)
+        runs.call("run", f"{name}.toml", "--out", name)
+    (runs.path / "cell.nestml").write_text(tomllib.loads(stored)["population"][0]["model"]["text"])
+    (runs.path / "confirmed.toml").write_text(edited)
+    runs.call("run", "confirmed.toml", "--out", "confirmed")

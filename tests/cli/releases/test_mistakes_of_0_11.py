@@ -38,3 +38,8 @@ def test_another_aeif_run_goes_on_exactly(runs, run):
     runs.call("reference", f"{run}.toml", "--out", "whole", "--duration", 40)
     runs.call("compare", run, "whole")
     runs.call("compare", "other", "whole")
+
+
+def test_a_run_that_clips_in_on_receive_needs_acceptance(runs):
+    assert "counted as one" in runs.call("resume", "bounded", "--duration", 40, expect=2).stderr
+    runs.call("resume", "bounded", "--duration", 40, ACCEPT)

@@ -53,7 +53,9 @@ with (
     for file, text in (files | {"bounded.nestml": BOUNDED, "script.py": SCRIPT}).items():
         Path(folder, file).write_text(text)
     for name in MODELS:
-        subprocess.run(["spikemux", "run", f"{name}.toml", "--out", name, "--workers", "1"], cwd=folder, check=True)
+        subprocess.run(
+            ["spikemux", "run", f"{name}.toml", "--out", name, "--workers", "1"], cwd=folder, check=True
+        )
     for name, slope in SCRIPTS.items():
         command = [sys.executable, "-m", "spikemux.nest", "--out", name, "--workers", "1", "script.py", slope]
         subprocess.run(command, cwd=folder, check=True)

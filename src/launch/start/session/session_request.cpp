@@ -10,6 +10,7 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/branches/branch_limits.hpp"
 #include "simulator/model/branches/section_names.hpp"
+#include "simulator/model/document/document.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/model/sections/vain_streams.hpp"
 
@@ -67,6 +68,7 @@ void Session::check_new_run() try {
   sim::check_neurons(model);
   if (!holds_a_run()) {
     check_budget(model, settings_from(wanted.options));
+    if (request_.model_file && !request.changes) sim::check_nestml_texts(*request_.model_file);
     const bool inherits_state = branch_point_ && branch_point_->origin();
     sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
     sim::refuse_vain_keys(model, branch_point_ ? &branch_point_->model() : nullptr);

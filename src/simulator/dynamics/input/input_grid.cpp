@@ -1,4 +1,5 @@
 #include "simulator/dynamics/input/input_grid.hpp"
+#include "simulator/equations/neuron_equations.hpp"
 
 #include <fmt/format.h>
 
@@ -210,7 +211,14 @@ std::string overflow_message(const Model& model, Spike where) {
                           [](const auto& type) { return as_defined(type.model) != nullptr; })
           ? ". A rule in NESTML also stops a run if a weight changes its sign or is no longer a number"
           : "";
-  if (population.model->equations != nullptr) {
+  if (const NeuronEquations* equations = population.model->equations) {
+    const std::string of_bounds = equations->clipped.empty()
+                                      ? ""
+                                      : fmt::format(
+                                            ". It also stops if spikes find a variable beyond the bound at "
+                                            "which onReceive clips it, since it gets only "
+                                            "their sum; so clip that variable at the end of `update` too: {}",
+                                            fmt::join(equations->clipped, ", "));
     return fmt::format(
                "{} cannot be simulated further: a variable of {} is no longer a number or changes too fast, "
                "or its "
@@ -218,7 +226,7 @@ std::string overflow_message(const Model& model, Spike where) {
                "is more than can be summed exactly (up to {:.3g}); check its equations, parameters and "
                "weights",
                place, population.model->name, InputGrid(model).limit()) +
-           of_rules;
+           of_bounds + of_rules;
   }
   if (population.model->may_fail) {
     return fmt::format(

@@ -47,6 +47,11 @@ toml::table load_document(const Path& file, const ModelOverrides& overrides) {
   return parse_document(open_model(file).text(), file, overrides);
 }
 
+void check_nestml_texts(const Path& file) {
+  const std::string text = open_model(file).text();
+  if (text.find("text") != std::string::npos) refuse_doubtful_texts(parse_toml(text, file.string()), file);
+}
+
 void write_document(const toml::table& document, const Path& file) {
   std::ofstream stream(file, std::ios::binary);
   stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';

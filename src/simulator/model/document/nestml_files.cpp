@@ -1,8 +1,11 @@
 #include "simulator/model/document/nestml_files.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 
+#include "simulator/model/branches/copy_mark.hpp"
 #include "simulator/model/document/document_difference.hpp"
 #include "simulator/model/document/toml_text.hpp"
 #include "simulator/model/values/nestml_source.hpp"
@@ -41,6 +44,17 @@ bool is_outdated(const toml::table& model) {
          nestml::is_earlier_library_text({file->value_or(std::string()), text->value_or(std::string())});
 }
 
+bool is_doubtful(const toml::table& model, const std::filesystem::path& folder) {
+  const auto file = model["file"].value<std::string>(), text = model["text"].value<std::string>();
+  return file && text && !model.contains("text_of") && !is_outdated(model) && text_of(folder, *file) != text;
+}
+
+bool is_unedited_copy(const toml::table& document) {
+  toml::table marked = document;
+  mark_copy(marked);
+  return have_one_mark(document, marked);
+}
+
 }  // namespace
 
 void include_nestml_files(toml::table& document, const std::filesystem::path& folder) {
@@ -59,6 +73,20 @@ void include_nestml_files(toml::table& document, const std::filesystem::path& fo
       if (!model.is_table()) section->insert_or_assign("model", toml::table{{"file", *file}});
       (*section)["model"].as_table()->insert("text", *text);
       (*section)["model"].as_table()->insert_or_assign("text_of", *file);
+    }
+  }
+}
+
+void refuse_doubtful_texts(const toml::table& document, const std::filesystem::path& file) {
+  for (const char* kind : {"synapse_type", "population"}) {
+    for (std::size_t at = 0; const toml::table* section = document[kind][at].as_table(); ++at) {
+      const toml::table* model = (*section)["model"].as_table();
+      if (model == nullptr || !is_doubtful(*model, file.parent_path())) continue;
+      if (is_unedited_copy(document)) return;
+      throw InputError(fmt::format(
+          "{}: this model has a text that is not in its file {}; remove `text` to run that file, or remove "
+          "`file` to run the text",
+          origin_of(model->source()), in_quotes((*model)["file"].value_or(std::string()))));
     }
   }
 }

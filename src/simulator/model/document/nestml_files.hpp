@@ -13,4 +13,9 @@ namespace spikemux::sim {
 /// read, which read_nestml_source() refuses. The files are relative to `folder`.
 void include_nestml_files(toml::table& document, const std::filesystem::path& folder);
 
+/// Releases up to 0.11.0 wrote texts without `text_of`, so an edited `file` does not show there. Throws
+/// InputError for one that its file does not confirm, unless the document is a run's copy as it was stored.
+/// It must come as its file has it.
+void refuse_doubtful_texts(const toml::table& document, const std::filesystem::path& file);
+
 }  // namespace spikemux::sim
