@@ -391,7 +391,11 @@ model = { file = "cell.nestml", text_of = "cell.nestml", text = "model cell:\\n 
 
 def test_a_written_model_keeps_its_modules_text_without_the_file(tmp_path):
     (tmp_path / "cell.nestml").write_text("model cell:\n state:\n  x real = 2\n")
-    text = "generate_nest_target('cell.nestml')\nnest.Install('nestmlmodule')\nnest.Create('cell')\nnest.Simulate(1)"
+    text = """generate_nest_target("cell.nestml")
+nest.Install("nestmlmodule")
+nest.Create("cell")
+nest.Simulate(1)
+"""
     written = run_text(IMPORTS + text, "--write-model", "model.toml", folder=tmp_path)
     assert written.returncode == 0, written.stderr
     (tmp_path / "cell.nestml").unlink()

@@ -68,7 +68,7 @@ void Session::check_new_run() try {
   sim::check_neurons(model);
   if (!holds_a_run()) {
     check_budget(model, settings_from(wanted.options));
-    if (request_.model_file && !request.changes) sim::check_nestml_texts(*request_.model_file);
+    if (request_.model_file && !wanted.has_changes()) sim::check_nestml_texts(*request_.model_file);
     const bool inherits_state = branch_point_ && branch_point_->origin();
     sim::check_streams(model, inherits_state ? &branch_point_->model() : nullptr);
     sim::refuse_vain_keys(model, branch_point_ ? &branch_point_->model() : nullptr);
