@@ -53,9 +53,9 @@ void time_replay(const Shape& shape) {
   const Modulations modulations(model);
   const SourceTrace trace;
   SpikeHistory history(model, ids);
-  ReplayTargets targets(model, ids, ids, history, 1);
+  ReplayTargets targets(model, ids, ids, history);
   targets.begin(part.steps(), steps);
-  targets.take(0, part);
+  targets.take(part);
   targets.tabulate_decays();
 
   std::vector<std::uint32_t> positions(std::size_t{shape.rows} * shape.row);

@@ -8,308 +8,440 @@
 #include <hwy/foreach_target.h>
 
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
-#include "simulator/dynamics/learning/stdp_vectors-inl.hpp"
+#include "simulator/replay/chosen_doubles-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
+using stdp::ChosenDoubles;
 using stdp::d;
 using stdp::fill_vectors;
+using stdp::ints;
+using stdp::load_as_doubles;
+using stdp::Numbers;
 using stdp::V;
-constexpr std::size_t width = stdp::lanes;
-constexpr hn::Rebind<std::int32_t, stdp::Doubles> as_many_ints;
+using Which = hn::Mask<stdp::Ints>;
+/// Steps and places go so many lanes at a time, and the arithmetic takes those in `halves`.
+constexpr std::size_t width = stdp::int_lanes;
+constexpr std::size_t half_width = stdp::lanes;
+constexpr std::size_t halves = width / half_width;
 
-/// Moves the chosen lanes on to their next gaps, whose ends and traces are still to be read.
-HWY_INLINE void move_on(hn::Mask<stdp::Doubles> chosen, Lanes::Gaps& gaps, std::size_t i) {
-  constexpr hn::RebindToUnsigned<stdp::Doubles> du;
-  hn::Store(hn::IfThenElse(chosen, hn::Load(d, &gaps.ends[i]), hn::Load(d, &gaps.starts[i])), d,
-            &gaps.starts[i]);
-  auto* addresses = reinterpret_cast<std::uint64_t*>(&gaps.addresses[i]);
-  const V stride = hn::IfThenElseZero(chosen, hn::BitCast(d, hn::Set(du, sizeof(Gap))));
-  hn::Store(hn::Load(du, addresses) + hn::BitCast(du, stride), du, addresses);
+template <class T>
+HWY_INLINE Numbers numbers_at(const Lanes::Array<T>& array, std::size_t i) {
+  return hn::Load(ints, reinterpret_cast<const std::int32_t*>(&array[i]));
 }
 
-HWY_INLINE void read_gaps(const Lanes::Gaps& gaps, std::size_t i, V& end, V& trace) {
-  load_scattered_pairs(
-      d, [&](std::size_t lane) { return gaps.addresses[i + lane]; }, end, trace);
+HWY_INLINE void move_on(Which chosen, Lanes::Array<GapPlace>& places, std::size_t i) {
+  const Numbers old = numbers_at(places, i);
+  hn::Store(hn::IfThenElse(chosen, old + hn::Set(ints, place_of_gap(1)), old), ints,
+            reinterpret_cast<std::int32_t*>(&places[i]));
 }
 
-HWY_INLINE hn::Mask<stdp::Doubles> is_targets_turn(const Lanes& lanes, std::size_t i) {
-  return hn::Le(hn::Load(d, &lanes.targets.ends[i]), hn::Load(d, &lanes.sources.ends[i]));
+/// Calls visit(half, first lane) for those from the i-th lane on.
+template <class Visit>
+HWY_INLINE void for_halves(std::size_t i, Visit visit) {
+#pragma GCC unroll 2
+  for (std::size_t half = 0; half < halves; ++half) visit(half, i + half * half_width);
+}
+
+/// The gaps of `width` lanes.
+struct Gaps {
+  HWY_INLINE Gaps(const Gap* first, const GapPlace* places) {
+    V steps[halves];
+    for_halves(0, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      load_scattered_pairs(
+          d, [&](std::size_t lane) { return gap_at(first, places[at + lane]); }, traces[half], steps[half]);
+    });
+    split_halves(ints, steps[0], steps[halves - 1], starts, ends);
+  }
+
+  V traces[halves];
+  Numbers starts;
+  Numbers ends;
+};
+
+/// What one pass of a turn leaves for the next.
+struct alignas(line_bytes) Turn {
+  /// By lane: the spikes that begin and end the source's gap. The first keeps its Lanes::last_gap.
+  Lanes::Array<std::int32_t> marked_starts;
+  Lanes::Array<std::int32_t> source_ends;
+  Lanes::Array<GapPlace> sources;
+  /// By lane: the target's trace, and the steps in which it falls until the source's spike.
+  Lanes::Array<double> target_traces;
+  Lanes::Array<std::int32_t> target_ages;
+
+  /// For the lanes that potentiate, side by side: the source's trace, and the steps in which it falls.
+  Lanes::Array<double> gains;
+  Lanes::Array<std::int32_t> ages;
+  Lanes::Array<double> weights;
+  Lanes::Array<GapPlace> targets;  ///< Only for a DeclaredRule.
+
+  /// A bit for each of a vector's lanes.
+  std::array<std::uint16_t, Lanes::capacity / width> potentiate;
+  std::array<std::uint16_t, Lanes::capacity / width> depress;
+
+  HWY_INLINE ChosenDoubles potentiating(std::size_t i, std::size_t half) const {
+    return ChosenDoubles(potentiate[i / width] >> half * half_width);
+  }
+  HWY_INLINE ChosenDoubles depressing(std::size_t i, std::size_t half) const {
+    return ChosenDoubles(depress[i / width] >> half * half_width);
+  }
+};
+
+HWY_INLINE Numbers source_starts(Numbers marked, const Lanes& lanes, std::size_t i) {
+  return hn::AndNot(hn::Set(ints, Lanes::last_gap), marked) - numbers_at(lanes.delays, i);
 }
 
 bool has_own(const Lanes& lanes) { return lanes.rule != nullptr && lanes.rule->state.own; }
 
+/// Those that come before that step.
+HWY_INLINE void pass_rounds(const ReplayedRounds& rounds, Lanes& lanes, std::size_t i, double step) {
+  lanes.weights[i] = rounds.pass(lanes.positions[i], lanes.rounds[i], step, lanes.weights[i]);
+  lanes.round_steps[i] =
+      static_cast<std::int32_t>(std::min<double>(rounds.step_of(lanes.rounds[i]), max_step));
+}
+
+/// Those before each source's next spike.
+HWY_NOINLINE void pass_due_rounds(const ReplayedRounds& rounds, Lanes& lanes) {
+  for (std::size_t i = 0; i < lanes.size; i += width) {
+    const Which is_due =
+        hn::Lt(numbers_at(lanes.round_steps, i), Gaps(lanes.source_gaps, &lanes.sources[i]).ends);
+    for (std::uint32_t due = bits_of(ints, is_due, width); due != 0; due &= due - 1) {
+      const std::size_t lane = i + std::countr_zero(due);
+      pass_rounds(rounds, lanes, lane, gap_at(lanes.source_gaps, lanes.sources[lane])->end);
+    }
+  }
+}
+
+/// For lanes that have passed a spike beyond the horizon. The target's further spikes before the source's
+/// next change nothing, so a replay takes no turn for them, however long the source is silent.
+HWY_NOINLINE void skip_unpaired(const ReplayTargets& targets, const Turn& turn, std::size_t first,
+                                std::uint32_t which, Lanes& lanes) {
+  for (; which != 0; which &= which - 1) {
+    const std::size_t i = first + std::countr_zero(which);
+    const Gap* gap = std::ranges::upper_bound(targets.gap(lanes.targets[i]),
+                                              std::to_address(targets.gaps_of(lanes.positions[i]).end()),
+                                              turn.source_ends[i], {}, &Gap::end);
+    lanes.targets[i] = place_of_gap(gap - targets.gap(0));
+  }
+}
+
+/// Reads the sources' gaps, and moves the targets on whose spikes are due. Of those, it packs the lanes that
+/// choose(i, sources, starts, bits of the due, bits of those beyond the horizon) returns. Returns their
+/// number.
+template <class Choose>
+HWY_NOINLINE std::size_t move_targets_on(const ReplayTargets& targets, Step horizon, Lanes& lanes, Turn& turn,
+                                         Choose choose) {
+  const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(horizon));
+  // A short way is quicker in turns.
+  const Numbers long_way = hn::Set(ints, static_cast<std::int32_t>(std::min(2 * horizon, max_step)));
+  const Gap* const source_gaps = lanes.source_gaps;
+  std::size_t packed = 0;
+  for (std::size_t i = 0, size = lanes.size; i < size; i += width) {
+    const Gaps sources(source_gaps, &lanes.sources[i]);
+    const Numbers starts = source_starts(sources.starts, lanes, i);
+    const Numbers ends = sources.ends - numbers_at(lanes.delays, i);
+    const Numbers steps = numbers_at(lanes.target_ends, i);
+    const Numbers ages = steps - starts;
+    hn::Store(sources.starts, ints, &turn.marked_starts[i]);
+    hn::Store(ends, ints, &turn.source_ends[i]);
+    const Which is_due = hn::Not(hn::Gt(steps, ends));
+    const Which is_beyond = hn::Gt(ages, reach);
+
+    const Which is_chosen = choose(i, packed, sources, starts, is_due, is_beyond);
+    const std::uint32_t chosen = bits_of(ints, is_chosen, width);
+    turn.potentiate[i / width] = static_cast<std::uint16_t>(chosen);
+    ChosenInts(ints, is_chosen).store(ages, &turn.ages[packed]);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const ChosenDoubles some(chosen >> half * half_width);
+      some.store(sources.traces[half], &turn.gains[packed]);
+      some.store(hn::Load(d, &lanes.weights[at]), &turn.weights[packed]);
+      packed += some.count();
+    });
+
+    move_on(is_due, lanes.targets, i);
+    const Which is_far = hn::And(hn::And(is_due, is_beyond), hn::Gt(ends - steps, long_way));
+    if (HWY_UNLIKELY(!hn::AllFalse(ints, is_far)))
+      skip_unpaired(targets, turn, i, bits_of(ints, is_far, width), lanes);
+  }
+  // The last vector must have no numbers that are slow.
+  hn::StoreU(hn::Zero(ints), ints, &turn.ages[packed]);
+  hn::StoreU(hn::Zero(d), d, &turn.gains[packed]);
+  hn::StoreU(hn::Set(d, 1), d, &turn.weights[packed]);
+  return packed;
+}
+
+/// Leaves the raised weights in the `turn`.
+template <class Synapse>
+HWY_NOINLINE void potentiate(const Synapse& synapse, double step_ms, Step horizon,
+                             const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
+  // Even a spike that does not pair brings a weight within its bound.
+  const std::size_t size = move_targets_on(
+      targets, horizon, lanes, turn,
+      [](std::size_t, std::size_t, const Gaps&, Numbers, Which is_due, Which is_beyond)
+          SPIKEMUX_INLINE_LAMBDA { return Synapse::is_bounded ? is_due : hn::AndNot(is_beyond, is_due); });
+  const WeightRule<Synapse, stdp::Doubles> rule(synapse);
+  const V source_exponent = hn::Set(d, trace_exponent(step_ms, synapse.tau_plus));
+  alignas(line_bytes) Lanes::Array<double> exponents;
+  fill_vectors(exponents.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return rule.log_scale(hn::Load(d, &turn.weights[i])) + load_as_doubles(&turn.ages[i]) * source_exponent;
+  });
+  fill_vectors(turn.weights.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    V gain = hn::Load(d, &turn.gains[i]);
+    if constexpr (Synapse::is_bounded)
+      gain = hn::IfThenElseZero(hn::Le(load_as_doubles(&turn.ages[i]), hn::Set(d, horizon)), gain);
+    return rule.raised(hn::Load(d, &turn.weights[i]), decayed(d, gain, hn::Load(d, &exponents[i])));
+  });
+}
+
 /// Whether the target's gap began with a spike after the source's last.
-HWY_INLINE hn::Mask<stdp::Doubles> has_paired(const Lanes& lanes, std::size_t i) {
-  const V start = hn::Load(d, &lanes.targets.starts[i]);
-  return hn::And(hn::Gt(start, hn::Load(d, &lanes.sources.starts[i])),
-                 hn::Gt(start, hn::Load(d, &lanes.delays[i])));
+HWY_INLINE Which has_paired(Numbers source_starts, const Lanes& lanes, std::size_t i) {
+  return hn::Gt(numbers_at(lanes.target_starts, i), hn::Max(source_starts, hn::Zero(ints)));
 }
 
-/// The handlers get all lanes, and only those that are due keep the result.
-HWY_INLINE void to_columns(Lanes& lanes, std::size_t i) {
+/// As RuleColumns::has_paired has it.
+HWY_INLINE V ones_in(ChosenDoubles which) {
+  return hn::IfThenElseZero(which.mask(), hn::BitCast(d, hn::Set(hn::RebindToUnsigned<stdp::Doubles>(), 1)));
+}
+
+HWY_INLINE void store_bits(V values, std::uint64_t* to) {
   constexpr hn::RebindToUnsigned<stdp::Doubles> du;
+  hn::Store(hn::BitCast(du, values), du, to);
+}
+
+/// Leaves the raised weights in the lanes' columns.
+HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, double /*step_ms*/, Step horizon,
+                             const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
   RuleColumns& columns = lanes.columns;
-  hn::Store(hn::Load(d, &lanes.weights[i]), d, &columns.weights[i]);
-  hn::Store(hn::Load(d, &lanes.owns[i]), d, &columns.owns[i]);
-  hn::Store(hn::ShiftRight<63>(hn::BitCast(du, hn::VecFromMask(d, has_paired(lanes, i)))), du,
-            &columns.has_paired[i]);
-}
+  alignas(line_bytes) Lanes::Array<double> paired;
+  const auto choose = [&](std::size_t i, std::size_t packed, const Gaps& sources, Numbers starts,
+                          Which is_due, Which /*is_beyond*/) SPIKEMUX_INLINE_LAMBDA {
+    V has_no_trace[halves];
+    for (std::size_t half = 0; half < halves; ++half)
+      has_no_trace[half] = hn::VecFromMask(d, hn::Eq(sources.traces[half], hn::Zero(d)));
+    Numbers never_pairs, same;
+    split_halves(ints, has_no_trace[0], has_no_trace[halves - 1], never_pairs, same);
+    // One call stands for all spikes that do not pair.
+    const Which is_later = has_paired(starts, lanes, i);
+    const Which was_beyond = hn::Gt(numbers_at(lanes.target_starts, i) - starts,
+                                    hn::Set(ints, static_cast<std::int32_t>(horizon)));
+    const Which is_chosen =
+        hn::AndNot(hn::And(is_later, hn::Or(was_beyond, hn::MaskFromVec(never_pairs))), is_due);
+    ChosenInts(ints, is_chosen)
+        .store(numbers_at(lanes.targets, i), reinterpret_cast<std::int32_t*>(&turn.targets[packed]));
+    const std::uint32_t chosen = bits_of(ints, is_chosen, width), later = bits_of(ints, is_later, width);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const ChosenDoubles some(chosen >> half * half_width);
+      some.store(hn::Load(d, &lanes.owns[at]), &columns.owns[packed]);
+      some.store(ones_in(ChosenDoubles(later >> half * half_width)), &paired[packed]);
+      packed += some.count();
+    });
+    return is_chosen;
+  };
+  const std::size_t size = move_targets_on(targets, horizon, lanes, turn, choose);
+  std::fill_n(&turn.targets[size], half_width, 0);
+  hn::StoreU(hn::Zero(d), d, &paired[size]);
 
-HWY_INLINE void from_columns(hn::Mask<stdp::Doubles> is_due, Lanes& lanes, std::size_t i) {
-  const RuleColumns& columns = lanes.columns;
-  hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.weights[i]), hn::Load(d, &lanes.weights[i])), d,
-            &lanes.weights[i]);
-  hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.owns[i]), hn::Load(d, &lanes.owns[i])), d,
-            &lanes.owns[i]);
-}
-
-/// Whether the target's spike in that step pairs with the source's last.
-HWY_INLINE hn::Mask<stdp::Doubles> pairs(V step, const Lanes& lanes, std::size_t i) {
-  return hn::And(hn::Le(step - hn::Load(d, &lanes.sources.starts[i]), hn::Set(d, lanes.rule->horizon)),
-                 hn::Ne(hn::Load(d, &lanes.sources.traces[i]), hn::Zero(d)));
-}
-
-HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, double /*step_ms*/, Lanes& lanes) {
-  RuleColumns& columns = lanes.columns;
-  const std::size_t size = lanes.size;
+  const auto pairs = [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return hn::And(hn::Le(load_as_doubles(&turn.ages[i]), hn::Set(d, horizon)),
+                   hn::Ne(hn::Load(d, &turn.gains[i]), hn::Zero(d)));
+  };
   const bool has_slow_target = lanes.rule->state.has_slow_target;
-  for (std::size_t i = 0; i < size; i += width) {
-    to_columns(lanes, i);
-    const auto slow_at = [&](std::size_t lane) {
-      return &lanes.targets.addresses[i + lane][lanes.slow_distances[i + lane]].end;
-    };
+  for (std::size_t i = 0; i < size; i += half_width) {
+    hn::Store(hn::Load(d, &turn.weights[i]), d, &columns.weights[i]);
+    store_bits(hn::Load(d, &paired[i]), &columns.has_paired[i]);
+    const auto slow_at = [&](std::size_t lane) { return targets.slow_trace(turn.targets[i + lane]); };
     const V slow = has_slow_target ? load_scattered(d, slow_at) : hn::Zero(d);
-    hn::Store(hn::IfThenElseZero(pairs(hn::Load(d, &lanes.targets.ends[i]), lanes, i), slow), d,
-              &columns.slow_target_traces[i]);
+    hn::Store(hn::IfThenElseZero(pairs(i), slow), d, &columns.slow_target_traces[i]);
   }
   const V exponent = hn::Set(d, lanes.rule->source_exponent);
   fill_vectors(columns.source_traces.values.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    const V step = hn::Load(d, &lanes.targets.ends[i]);
-    const V trace = hn::IfThenElseZero(pairs(step, lanes, i), hn::Load(d, &lanes.sources.traces[i]));
-    return decayed(d, trace, (step - hn::Load(d, &lanes.sources.starts[i])) * exponent);
+    return decayed(d, hn::IfThenElseZero(pairs(i), hn::Load(d, &turn.gains[i])),
+                   load_as_doubles(&turn.ages[i]) * exponent);
   });
   columns.pass_target_spikes(type, size);
-  for (std::size_t i = 0; i < size; i += width) {
-    // One call stands for all spikes that do not pair.
-    const auto is_repeat =
-        hn::AndNot(pairs(hn::Load(d, &lanes.targets.starts[i]), lanes, i), has_paired(lanes, i));
-    from_columns(hn::AndNot(is_repeat, is_targets_turn(lanes, i)), lanes, i);
-  }
 }
-
-template <class Synapse>
-HWY_NOINLINE void potentiate(const Synapse& synapse, double step_ms, Lanes& lanes) {
-  const WeightRule<Synapse, stdp::Doubles> rule(synapse);
-  const V source_exponent = hn::Set(d, trace_exponent(step_ms, synapse.tau_plus));
-  const V horizon = hn::Set(d, stdp_horizon(synapse.tau_plus, step_ms));
-  alignas(line_bytes) Lanes::Array<double> log_scales;
-  fill_vectors(log_scales.data(), lanes.size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return rule.log_scale(hn::Load(d, &lanes.weights[i]));
-  });
-  fill_vectors(lanes.weights.data(), lanes.size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    const V age = hn::Load(d, &lanes.targets.ends[i]) - hn::Load(d, &lanes.sources.starts[i]);
-    const V gain = hn::IfThenElseZero(hn::Le(age, horizon), hn::Load(d, &lanes.sources.traces[i]));
-    const V term = decayed(d, gain, hn::Load(d, &log_scales[i]) + age * source_exponent);
-    const V weight = hn::Load(d, &lanes.weights[i]);
-    return hn::IfThenElse(is_targets_turn(lanes, i), rule.raised(weight, term), weight);
-  });
-}
-
-/// The steps from each target's last spike to its source's next, from 0 up to some oldest.
-struct alignas(line_bytes) Ages : Lanes::Array<std::int32_t> {};
 
 /// A target's spike that the synapse sees at the very step of its source's has potentiated, but does not yet
 /// count in the trace that depresses.
-HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, std::size_t first, Lanes& lanes,
-                                   Ages& ages) {
-  for (std::size_t i = first; i < std::min(first + width, lanes.size); ++i) {
-    if (ages[i] != 0) continue;
-    const Gap* gap = lanes.targets.addresses[i];
+HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, const Lanes& lanes, std::size_t first,
+                                   std::uint32_t which, Turn& turn) {
+  for (; which != 0; which &= which - 1) {
+    const std::size_t i = first + std::countr_zero(which);
+    const Gap* gap = targets.gap(lanes.targets[i]);
     // The nearest spike's trace is at most 1 once it has fallen, so nothing cuts it again.
-    lanes.targets.traces[i] = lanes.rule != nullptr && lanes.rule->state.target == Counting::nearest
-                                  ? targets.trace_at(lanes.positions[i], gap, gap[-1].end, Counting::nearest)
-                                  : targets.trace_before(lanes.positions[i], gap);
+    turn.target_traces[i] = lanes.rule != nullptr && lanes.rule->state.target == Counting::nearest
+                                ? targets.trace_at(lanes.positions[i], gap, gap->start, Counting::nearest)
+                                : targets.trace_before(lanes.targets[i]);
   }
 }
 
-/// For a lane that has passed a spike beyond the horizon. The target's further spikes before the source's
-/// next change nothing, so a replay takes no turn for them, however long the source is silent.
-HWY_NOINLINE void skip_unpaired(const ReplayTargets& targets, Lanes& lanes, std::size_t i) {
-  const Gap* gap = lanes.targets.addresses[i];
-  if (gap->trace == 0) return;  // No spike has begun it.
-  gap = std::ranges::upper_bound(gap, std::to_address(targets.gaps_of(lanes.positions[i]).end()),
-                                 lanes.sources.ends[i] - lanes.delays[i], {}, &Gap::end);
-  lanes.targets.addresses[i] = gap;
-  lanes.targets.starts[i] = gap[-1].end + lanes.delays[i];
-}
-
-HWY_NOINLINE void move_targets_on(const ReplayTargets& targets, double horizon, double oldest, Lanes& lanes,
-                                  Ages& ages) {
+/// Reads the targets' gaps, and moves the sources on whose spikes are due. The lanes that pass their last one
+/// become vacant. No age is above `oldest`.
+HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t oldest, Lanes& lanes,
+                                  Turn& turn) {
+  constexpr hn::RebindToUnsigned<stdp::Ints> unsigned_ints;
+  const Gap* const target_gaps = targets.gap(0);
   const std::size_t size = lanes.size;
-  for (std::size_t i = 0; i < size; i += width) {
-    move_on(is_targets_turn(lanes, i), lanes.targets, i);
-    // A short way is quicker in turns.
-    const V start = hn::Load(d, &lanes.targets.starts[i]);
-    const auto is_far = hn::Gt(
-        hn::Min(start - hn::Load(d, &lanes.sources.starts[i]), hn::Load(d, &lanes.sources.ends[i]) - start),
-        hn::Set(d, horizon));
-    if (HWY_LIKELY(hn::AllFalse(d, is_far))) continue;
-    for (std::uint32_t far = bits_of(d, is_far, width); far != 0; far &= far - 1)
-      skip_unpaired(targets, lanes, i + std::countr_zero(far));
-  }
-  for (std::size_t i = 0; i < size; i += width) {
-    V end, trace;
-    read_gaps(lanes.targets, i, end, trace);
-    hn::Store(end + hn::Load(d, &lanes.delays[i]), d, &lanes.targets.ends[i]);
-    hn::Store(trace, d, &lanes.targets.traces[i]);
-    const V age = hn::Load(d, &lanes.sources.ends[i]) - hn::Load(d, &lanes.targets.starts[i]);
+  std::size_t vacancies = 0;
+  Numbers numbers = hn::Iota(ints, 0);
+  for (std::size_t i = 0; i < size; i += width, numbers += hn::Set(ints, width)) {
+    const Gaps gaps(target_gaps, &lanes.targets[i]);
+    hn::Store(gaps.starts, ints, &lanes.target_starts[i]);
+    hn::Store(gaps.ends, ints, &lanes.target_ends[i]);
+    for_halves(i, [&](std::size_t half, std::size_t at)
+                      SPIKEMUX_INLINE_LAMBDA { hn::Store(gaps.traces[half], d, &turn.target_traces[at]); });
+    const Numbers steps = numbers_at(turn.source_ends, i);
     // Only the gap before a target's first spike, whose trace is 0, may start later.
-    hn::Store(hn::DemoteTo(as_many_ints, hn::Min(hn::Abs(age), hn::Set(d, oldest))), as_many_ints, &ages[i]);
-    if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Eq(age, hn::Zero(d))))) look_behind_ties(targets, i, lanes, ages);
+    const auto ages =
+        hn::Min(hn::BitCast(unsigned_ints, steps - gaps.starts), hn::Set(unsigned_ints, oldest));
+    hn::Store(hn::BitCast(ints, ages), ints, &turn.target_ages[i]);
+    const Which is_due = hn::Lt(steps, gaps.ends);
+    turn.depress[i / width] = static_cast<std::uint16_t>(bits_of(ints, is_due, width));
+    hn::Store(numbers_at(lanes.sources, i), ints, reinterpret_cast<std::int32_t*>(&turn.sources[i]));
+    move_on(is_due, lanes.sources, i);
+    const ChosenInts done(ints, hn::And(is_due, hn::Lt(numbers_at(turn.marked_starts, i), hn::Zero(ints))));
+    done.store(numbers, &lanes.vacant[vacancies]);
+    vacancies += done.count();
+    if (const Which is_tie = hn::Eq(steps, gaps.starts); HWY_UNLIKELY(!hn::AllFalse(ints, is_tie)))
+      look_behind_ties(targets, lanes, i, bits_of(ints, is_tie, width), turn);
   }
+  while (vacancies > 0 && lanes.vacant[vacancies - 1] >= static_cast<std::int32_t>(size)) --vacancies;
+  lanes.vacancies = vacancies;
 }
 
-/// decay(i) gives the factor by which the targets' traces have fallen, from the i-th lane on.
+/// Both put the raised weights back first. decay(i) gives the factor by which the targets' traces have
+/// fallen, from the i-th lane on.
 template <class Synapse, class Decay>
-HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, Decay decay) {
+HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, const Turn& turn, Decay decay) {
   const WeightRule<Synapse, stdp::Doubles> rule(synapse);
+  const double* raised = turn.weights.data();
   for (std::size_t i = 0, size = lanes.size; i < size; i += width) {
-    const auto is_due = hn::Lt(hn::Load(d, &lanes.sources.ends[i]), hn::Load(d, &lanes.targets.ends[i]));
-    const V weight = hn::Load(d, &lanes.weights[i]);
-    const V lowered = rule.lowered(weight, hn::Load(d, &lanes.targets.traces[i]) * decay(i));
-    hn::Store(hn::IfThenElse(is_due, lowered, weight), d, &lanes.weights[i]);
-    move_on(is_due, lanes.sources, i);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const ChosenDoubles some = turn.potentiating(i, half);
+      const V weight = some.load(raised, hn::Load(d, &lanes.weights[at]));
+      raised += some.count();
+      const V lowered = rule.lowered(weight, hn::Load(d, &turn.target_traces[at]) * decay(at));
+      hn::Store(hn::IfThenElse(turn.depressing(i, half).mask(), lowered, weight), d, &lanes.weights[at]);
+    });
   }
 }
 
 template <class Decay>
-HWY_NOINLINE void depress(const SynapseTypeSpec& type, Lanes& lanes, Decay decay) {
+HWY_NOINLINE void depress(const SynapseTypeSpec& type, Lanes& lanes, const Turn& turn, Decay decay) {
   RuleColumns& columns = lanes.columns;
-  const std::size_t size = lanes.size, distance = lanes.fallen_distance;
+  const std::size_t size = lanes.size;
+  for (std::size_t i = 0, packed = 0; i < size; i += width) {
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const ChosenDoubles some = turn.potentiating(i, half);
+      hn::Store(some.load(&columns.weights[packed], hn::Load(d, &lanes.weights[at])), d, &lanes.weights[at]);
+      hn::Store(some.load(&columns.owns[packed], hn::Load(d, &lanes.owns[at])), d, &lanes.owns[at]);
+      packed += some.count();
+    });
+  }
+  // The handler gets all lanes, and only those that are due keep the result.
   const V most = hn::Set(d, lanes.rule->state.target == Counting::all ? infinity : 1);
   for (std::size_t i = 0; i < size; i += width) {
-    to_columns(lanes, i);
-    V first, second;
-    load_scattered_pairs(
-        d, [&](std::size_t lane) { return lanes.sources.addresses[i + lane] + distance; }, first, second);
-    hn::Store(first, d, &columns.source_traces.values[i]);
-    hn::Store(second, d, &columns.second_source_traces.values[i]);
-    hn::Store(hn::Min(hn::Load(d, &lanes.targets.traces[i]), most) * decay(i), d,
-              &columns.target_traces.values[i]);
+    const Numbers starts = source_starts(numbers_at(turn.marked_starts, i), lanes, i);
+    const std::uint32_t later = bits_of(ints, has_paired(starts, lanes, i), width);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      hn::Store(hn::Load(d, &lanes.weights[at]), d, &columns.weights[at]);
+      hn::Store(hn::Load(d, &lanes.owns[at]), d, &columns.owns[at]);
+      store_bits(ones_in(ChosenDoubles(later >> half * half_width)), &columns.has_paired[at]);
+      V first, second;
+      load_scattered_pairs(
+          d, [&](std::size_t lane) { return gap_at(lanes.fallen_traces, turn.sources[at + lane]); }, first,
+          second);
+      hn::Store(first, d, &columns.source_traces.values[at]);
+      hn::Store(second, d, &columns.second_source_traces.values[at]);
+      hn::Store(hn::Min(hn::Load(d, &turn.target_traces[at]), most) * decay(at), d,
+                &columns.target_traces.values[at]);
+    });
   }
   columns.pass_source_spikes(type, size);
   for (std::size_t i = 0; i < size; i += width) {
-    const auto is_due = hn::Lt(hn::Load(d, &lanes.sources.ends[i]), hn::Load(d, &lanes.targets.ends[i]));
-    from_columns(is_due, lanes, i);
-    move_on(is_due, lanes.sources, i);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      const auto is_due = turn.depressing(i, half).mask();
+      hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.weights[at]), hn::Load(d, &lanes.weights[at])), d,
+                &lanes.weights[at]);
+      hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.owns[at]), hn::Load(d, &lanes.owns[at])), d,
+                &lanes.owns[at]);
+    });
   }
-}
-
-/// Those that come before the next spike of the lane's source.
-HWY_INLINE void pass_rounds(const ReplayedRounds& rounds, Lanes& lanes, std::size_t i) {
-  lanes.weights[i] =
-      rounds.pass(lanes.positions[i], lanes.rounds[i], lanes.sources.ends[i], lanes.weights[i]);
-  lanes.round_steps[i] = rounds.step_of(lanes.rounds[i]);
-}
-
-HWY_NOINLINE void pass_due_rounds(const ReplayedRounds& rounds, Lanes& lanes) {
-  for (std::size_t i = 0; i < lanes.size; i += width) {
-    const auto is_due = hn::Lt(hn::Load(d, &lanes.round_steps[i]), hn::Load(d, &lanes.sources.ends[i]));
-    for (std::uint32_t due = bits_of(d, is_due, width); due != 0; due &= due - 1)
-      pass_rounds(rounds, lanes, i + std::countr_zero(due));
-  }
-}
-
-/// Reads the sources' gaps, and lets the synapses leave that have passed their last spike.
-HWY_NOINLINE void end_turn(const ReplayedRounds& rounds, Lanes& lanes) {
-  const std::size_t size = lanes.size;
-  std::size_t vacancies = 0;
-  for (std::size_t i = 0; i < size; i += width) {
-    V end, trace;
-    read_gaps(lanes.sources, i, end, trace);
-    hn::Store(end, d, &lanes.sources.ends[i]);
-    hn::Store(trace, d, &lanes.sources.traces[i]);
-    const std::uint32_t done = bits_of(d, hn::Eq(end, hn::Set(d, Gap::never)), width);
-    const auto* which = reinterpret_cast<const std::int32_t*>(permutations<width>[done].data());
-    hn::StoreU(hn::Load(as_many_ints, which) + hn::Set(as_many_ints, i), as_many_ints,
-               &lanes.vacant[vacancies]);
-    vacancies += hwy::PopCount(done);
-  }
-  if (rounds.any()) pass_due_rounds(rounds, lanes);
-  while (vacancies > 0 && lanes.vacant[vacancies - 1] >= static_cast<std::int32_t>(size)) --vacancies;
-  for (const std::int32_t i : std::span(lanes.vacant).first(vacancies))
-    lanes.homes[i]->value = lanes.weights[i];
-  for (const std::int32_t i : std::span(lanes.vacant).first(has_own(lanes) ? vacancies : 0))
-    own_after(*lanes.homes[i]).value = lanes.owns[i];
-  lanes.vacancies = vacancies;
 }
 
 void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
   const auto copy = [=](auto&... arrays) { ((arrays[to] = arrays[from]), ...); };
-  copy(lanes.weights, lanes.delays, lanes.homes, lanes.positions, lanes.rounds, lanes.round_steps, lanes.owns,
-       lanes.slow_distances);
-  for (Lanes::Gaps* gaps : {&lanes.sources, &lanes.targets})
-    copy(gaps->addresses, gaps->starts, gaps->ends, gaps->traces);
+  copy(lanes.sources, lanes.targets, lanes.target_ends, lanes.delays, lanes.weights, lanes.homes,
+       lanes.positions, lanes.rounds, lanes.round_steps, lanes.target_starts, lanes.owns);
 }
 
-/// No lane is vacant. `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
+/// `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
 template <class Synapse>
 void take_turn_by(const Synapse& synapse, double step_ms, Step horizon, const ReplayTargets& targets,
                   Lanes& lanes) {
-  for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
-  potentiate(synapse, step_ms, lanes);
+  Turn turn;
+  potentiate(synapse, step_ms, horizon, targets, lanes, turn);
   const std::span<const double> decays = targets.decays();
-  Ages ages;
-  move_targets_on(targets, horizon, decays.empty() ? INT32_MAX : static_cast<double>(decays.size() - 1),
-                  lanes, ages);
+  move_sources_on(targets, decays.empty() ? max_step : static_cast<std::uint32_t>(decays.size() - 1), lanes,
+                  turn);
   if (!decays.empty()) {
-    depress(synapse, lanes, [&ages, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-      return load_scattered(d, [&](std::size_t lane) { return table + ages[i + lane]; });
+    depress(synapse, lanes, turn, [&turn, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+      return load_scattered(d, [&](std::size_t lane) { return table + turn.target_ages[i + lane]; });
     });
   } else {
-    depress(synapse, lanes,
+    depress(synapse, lanes, turn,
             [&, exponents = targets.exponents().data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
               const V exponent =
                   load_scattered(d, [&](std::size_t lane) { return exponents + lanes.positions[i + lane]; });
-              return short_exp2(d, hn::PromoteTo(d, hn::Load(as_many_ints, &ages[i])) * exponent);
+              return short_exp2(d, load_as_doubles(&turn.target_ages[i]) * exponent);
             });
   }
 }
 
+/// No lane is vacant.
 HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+  for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
+  const ReplayedRounds& rounds = targets.rounds(type);
+  if (rounds.any()) pass_due_rounds(rounds, lanes);
   visit_pair_stdp(targets.type(type), [&](const auto& synapse) {
     take_turn_by(synapse, step_ms, stdp_horizon(synapse.tau_plus, step_ms), targets, lanes);
   });
   if (lanes.rule != nullptr) take_turn_by(targets.type(type), step_ms, lanes.rule->horizon, targets, lanes);
-  end_turn(targets.rounds(type), lanes);
+
+  const std::span leaving = std::span(lanes.vacant).first(lanes.vacancies);
+  for (const std::int32_t i : leaving.first(rounds.any() ? leaving.size() : 0))
+    pass_rounds(rounds, lanes, i, ReplayedRounds::never);
+  for (const std::int32_t i : leaving) lanes.homes[i]->value = lanes.weights[i];
+  for (const std::int32_t i : leaving.first(has_own(lanes) ? leaving.size() : 0))
+    own_after(*lanes.homes[i]).value = lanes.owns[i];
 }
 
 /// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
-HWY_INLINE const Gap* first_gap(const ReplayTargets& targets, const ReplayTargets::TargetGaps& target,
-                                const WaitingSynapse& synapse) {
+HWY_INLINE GapPlace first_gap(const ReplayTargets& targets, const ReplayTargets::TargetGaps& target,
+                              const WaitingSynapse& synapse, const Gap* source) {
   // The first gap starts at 0, so the search ends there.
-  const auto seen = std::max(
-      0, static_cast<std::int32_t>(synapse.source[-1].end) - static_cast<std::int32_t>(synapse.delay));
+  const auto seen =
+      std::max(0, (source->start & ~Lanes::last_gap) - static_cast<std::int32_t>(synapse.delay));
   constexpr hn::CappedTag<std::int32_t, sizeof target / sizeof seen> some;
-  std::size_t later = 0;
+  std::uint32_t later = 0;
 #pragma GCC unroll 8
   for (std::size_t i = 0; i < target.before.size(); i += hn::Lanes(some)) {
     const auto is_later = hn::Gt(hn::Load(some, &target.before[i]), hn::Set(some, seen));
     later += hwy::PopCount(bits_of(some, is_later, std::min(hn::Lanes(some), target.before.size() - i)));
   }
-  const Gap* gap = target.present - later;
-  if (later == target.before.size()) [[unlikely]] {
-    // Most searches end soon, but not that of a source which has long been silent.
-    const Gap* const oldest = targets.gaps_of(synapse.target).data();
-    constexpr std::ptrdiff_t near = 32;
-    if (gap - oldest > near && gap[-near].end > seen)
-      return std::ranges::upper_bound(oldest, gap, static_cast<double>(seen), {}, &Gap::end);
-    while (gap[-1].end > seen) --gap;
-  }
-  return gap;
+  const GapPlace place = target.present - place_of_gap(later);
+  if (later < target.before.size()) [[likely]]
+    return place;
+  // Most searches end soon, but not that of a source which has long been silent.
+  const Gap* gap = targets.gap(place);
+  const Gap* const oldest = targets.gaps_of(synapse.target).data();
+  constexpr std::ptrdiff_t near = 32;
+  if (gap - oldest > near && gap[-near].end > seen)
+    gap = std::ranges::upper_bound(oldest, gap, seen, {}, &Gap::end);
+  while (gap->start > seen) --gap;
+  return place_of_gap(gap - targets.gap(0));
 }
 
 /// A target's gaps are asked for so many synapses ahead.
@@ -317,61 +449,54 @@ constexpr std::size_t lead = 24;
 
 void fetch_gaps(const Gap* first) {
 #pragma GCC unroll 4
-  for (std::size_t line = 0; line < 3; ++line) prefetch(first - 1 + line * line_bytes / sizeof(Gap));
+  for (std::size_t line = 0; line < 3; ++line) prefetch(first + line * line_bytes / sizeof(Gap));
 }
 
 }  // namespace
 
 void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes) {
-  std::array<const Gap*, Lanes::most_waiting + lead> found;
+  std::array<GapPlace, Lanes::most_waiting + lead> found;
   const ReplayTargets::TargetGaps* all = targets.gaps().data();
+  const Gap* const gaps = targets.gap(0);
   for (std::size_t nth = 0; nth < waiting.size(); ++nth)
-    found[nth] = first_gap(targets, all[waiting[nth].target], waiting[nth]);
+    found[nth] = first_gap(targets, all[waiting[nth].target], waiting[nth],
+                           gap_at(lanes.source_gaps, waiting[nth].source));
   std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
-  std::for_each_n(found.begin(), lead, fetch_gaps);
+  for (std::size_t nth = 0; nth < lead; ++nth) fetch_gaps(gap_at(gaps, found[nth]));
   const ReplayedRounds& rounds = targets.rounds(type);
-  const bool has_rounds = rounds.any(),
-             has_slow_target = lanes.rule != nullptr && lanes.rule->state.has_slow_target;
-  std::size_t vacancies = lanes.vacancies;
-  for (std::size_t nth = 0; nth < waiting.size(); ++nth) {
-    while (HWY_UNLIKELY(vacancies == 0)) {
-      if (lanes.size < Lanes::capacity) {
-        lanes.vacant[vacancies++] = static_cast<std::int32_t>(lanes.size++);
-      } else {
-        take_turn(type, step_ms, targets, lanes);
-        vacancies = lanes.vacancies;
+  for (std::size_t nth = 0; nth < waiting.size();) {
+    for (; lanes.vacancies < waiting.size() - nth && lanes.size < Lanes::capacity; ++lanes.size)
+      lanes.vacant[lanes.vacancies++] = static_cast<std::int32_t>(lanes.size);
+    while (lanes.vacancies == 0) take_turn(type, step_ms, targets, lanes);
+    const std::size_t count = std::min(lanes.vacancies, waiting.size() - nth);
+    const std::span taken(&lanes.vacant[lanes.vacancies -= count], count);
+    for (std::size_t next = nth; const std::size_t i : taken) {
+      const WaitingSynapse synapse = waiting[next];
+      lanes.sources[i] = synapse.source;
+      lanes.targets[i] = found[next];
+      lanes.target_ends[i] = gap_at(gaps, found[next])->end;
+      lanes.delays[i] = static_cast<std::int32_t>(synapse.delay);
+      lanes.weights[i] = synapse.weight->value;
+      lanes.homes[i] = synapse.weight;
+      lanes.positions[i] = synapse.target;
+      fetch_gaps(gap_at(gaps, found[next++ + lead]));
+    }
+    for (std::size_t next = nth; const std::size_t i : taken.first(lanes.rule != nullptr ? count : 0)) {
+      lanes.target_starts[i] = gap_at(gaps, lanes.targets[i])->start;
+      if (has_own(lanes)) lanes.owns[i] = own_after(*lanes.homes[i]).value;
+      if (lanes.rule->state.has_slow_target) {
+        const double* slow = targets.slow_trace(found[next++ + lead]);
+        prefetch(slow);
+        prefetch(slow + line_bytes / sizeof(double));
       }
     }
-    WeightInRecord* weight = waiting[nth].weight;
-    const Gap* source = waiting[nth].source;
-    const double delay = static_cast<std::int32_t>(waiting[nth].delay);
-    const Gap* target = found[nth];
-    const std::size_t i = lanes.vacant[--vacancies];
-    lanes.sources.addresses[i] = source;
-    lanes.sources.starts[i] = source[-1].end;
-    lanes.sources.ends[i] = source->end;
-    lanes.sources.traces[i] = source->trace;
-    lanes.targets.addresses[i] = target;
-    lanes.targets.starts[i] = target[-1].end + delay;
-    lanes.targets.ends[i] = target->end + delay;
-    lanes.weights[i] = weight->value;
-    lanes.delays[i] = delay;
-    lanes.homes[i] = weight;
-    lanes.positions[i] = waiting[nth].target;
-    if (has_own(lanes)) lanes.owns[i] = own_after(*weight).value;
-    if (has_slow_target) {
-      lanes.slow_distances[i] = targets.distance_to_slow_traces(waiting[nth].target);
-      const std::size_t ahead = std::min(nth + lead, waiting.size() - 1);
-      fetch_gaps(found[ahead] + 1 + targets.distance_to_slow_traces(waiting[ahead].target));
-    }
-    if (has_rounds) {
+    for (const std::size_t i : taken.first(rounds.any() ? count : 0)) {
       lanes.rounds[i] = 0;
-      pass_rounds(rounds, lanes, i);
+      pass_rounds(rounds, lanes, i, 0);
     }
-    fetch_gaps(found[nth + lead]);
+    nth += count;
   }
-  lanes.vacancies = vacancies;
 }
 
 void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {

@@ -1,7 +1,8 @@
 // Takes learning synapses through all spikes of their two neurons, one synapse in each lane of a vector.
 //
 // In a *turn*, a lane passes its target's next spike if that is due, and then its source's if that is. A
-// synapse leaves with its source's last spike, and the next takes its lane.
+// synapse leaves with its source's last spike, and the next takes its lane. Potentiation is the dear part, so
+// the lanes that are due for it are packed into full vectors. journal/a-faster-replay.md has the counts.
 #pragma once
 
 #include "simulator/dynamics/learning/learned_weight.hpp"
@@ -12,47 +13,46 @@ namespace spikemux::sim {
 
 struct WaitingSynapse {
   WeightInRecord* weight;
-  const Gap* source;  ///< The gap that starts with the last spike that has passed. A further spike ends it.
+  GapPlace source;  ///< The gap that starts with the last spike that has passed. A further spike ends it.
   std::uint32_t target;
   Step delay;
 };
 
-/// Synapses of one type. A target's steps are those at which the synapse sees them.
+/// Synapses of one type. Steps are the target's, so a source's spike counts the synapse's delay earlier.
 struct alignas(line_bytes) Lanes {
   static constexpr std::size_t capacity = 128;
   static constexpr std::size_t most_waiting = 512;
-  /// The further line keeps one lane's numbers in different sets of the cache.
+  /// Is added to the `start` of a source's last gap.
+  static constexpr std::int32_t last_gap = std::numeric_limits<std::int32_t>::min();
+  /// The further line keeps one lane's numbers in different sets of the cache, and whole vectors are written
+  /// past the end of those that are packed.
   template <class T>
   using Array = std::array<T, capacity + line_bytes / sizeof(T)>;
-  /// The gap that one of the two neurons is in.
-  struct Gaps {
-    Array<const Gap*> addresses;
-    Array<double> starts;
-    Array<double> ends;
-    Array<double> traces;
-  };
 
-  Gaps sources;
-  Gaps targets;
+  /// The gaps that the two neurons are in.
+  Array<GapPlace> sources;
+  Array<GapPlace> targets;
+  Array<std::int32_t> target_ends;
+  Array<std::int32_t> delays;
   Array<double> weights;
-  Array<double> delays;
   Array<WeightInRecord*> homes;
   Array<std::uint32_t> positions;
   // Only if there are any ReplayedRounds: each one's next, and the step of that.
   Array<std::uint32_t> rounds;
-  Array<double> round_steps;
+  Array<std::int32_t> round_steps;
   // Only for a DeclaredRule.
+  Array<std::int32_t> target_starts;
   Array<double> owns;
-  Array<std::size_t> slow_distances;  ///< See ReplayTargets.
   RuleColumns columns;
-  const SteppedRule* rule = nullptr;
-  /// So many gaps behind each of a source's lies another, with its two traces as they have fallen by the end.
-  std::size_t fallen_distance = 0;
 
-  /// Whole vectors are written past their end.
-  alignas(line_bytes) Array<std::int32_t> vacant;
+  Array<std::int32_t> vacant;
   std::size_t vacancies = 0;
   std::size_t size = 0;  ///< With the vacant ones.
+
+  const Gap* source_gaps = nullptr;
+  const SteppedRule* rule = nullptr;  ///< For a DeclaredRule.
+  /// Likewise, and by the source's gap: its two traces as they have fallen by the end.
+  const std::array<double, 2>* fallen_traces = nullptr;
 };
 
 /// Takes turns until all of `waiting` have a lane.

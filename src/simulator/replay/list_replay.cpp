@@ -12,7 +12,7 @@ namespace spikemux::sim {
 void ListReplay::run_stage(const Past& past, const SpikeTrains& trains) {
   std::vector<std::uint32_t> positions(targets_.size());
   std::iota(positions.begin(), positions.end(), 0);
-  ReplayTargets targets(model_, targets_, positions, history_, 1);
+  ReplayTargets targets(model_, targets_, positions, history_);
   const bool has_rounds = RoundFactors::count(model_, past.base_step, past.step) > 0;
   for (std::uint32_t nth = 0; has_rounds && nth < targets_.size(); ++nth) {
     if (lists_[nth].empty()) continue;
@@ -27,7 +27,7 @@ void ListReplay::run_stage(const Past& past, const SpikeTrains& trains) {
     forget_spikes(past.needed, spikes.steps().first);
     if (modulation != nullptr) spikes.extend(model_, type_, *modulation);
     targets.begin(spikes.steps(), past.step);
-    targets.take(0, spikes);
+    targets.take(spikes);
     replay_part(past.needed, spikes, targets);
     if (modulation != nullptr) spikes.shorten(type, *modulation);
   } while (spikes.go_on());

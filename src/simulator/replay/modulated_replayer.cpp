@@ -33,7 +33,7 @@ Learned ModulatedReplayer::replay(std::uint32_t position, Step delay, Learned sy
   Step from = catching_up_.stored_step(passages_.front().before);
   auto catch_up = catch_ups_.begin();
   std::uint32_t round = 0;
-  const Gap* gap = targets_.gaps()[position].present;
+  const Gap* gap = targets_.gap(targets_.gaps()[position].present);
   for (const Passage& passage : passages_) {
     const bool is_spike = &passage != &passages_.back();
     const CatchingUp::Ends ends = {passage.before, position, delay};

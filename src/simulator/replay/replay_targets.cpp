@@ -1,13 +1,16 @@
 #include "simulator/replay/replay_targets.hpp"
 
+#include <fmt/format.h>
+
+#include <numeric>
+
 #include "simulator/dynamics/learning/needed_spikes.hpp"
 #include "simulator/dynamics/learning/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
 
 ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neurons,
-                             std::span<const std::uint32_t> positions, SpikeHistory& history,
-                             std::size_t groups)
+                             std::span<const std::uint32_t> positions, SpikeHistory& history)
     : model_(model),
       neurons_(neurons),
       positions_(positions),
@@ -16,11 +19,7 @@ ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neuro
       rounds_(types_.size()),
       history_(history),
       targets_(neurons.size()),
-      gaps_(groups),
-      traces_before_(groups),
-      all_gaps_(neurons.size()),
-      present_traces_before_(neurons.size()),
-      slow_distances_(history_.impl().slow ? neurons.size() : 0) {}
+      firsts_(neurons.size() + 1) {}
 
 void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
 std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
@@ -37,71 +36,80 @@ void ReplayTargets::begin(Interval steps, Step last_of_stage) {
 }
 
 double ReplayTargets::trace_at(std::uint32_t position, const Gap* gap, double now, Counting counting) const {
-  while (gap->trace != 0 && gap[-1].end >= now) --gap;
+  while (gap->trace != 0 && gap->start >= now) --gap;
   return HWY_NAMESPACE::decayed(counting == Counting::all ? gap->trace : std::min(gap->trace, 1.0),
-                                std::max(0.0, now - gap[-1].end) * exponents()[position]);
+                                std::max(0.0, now - gap->start) * exponents()[position]);
 }
 
-void ReplayTargets::take(std::size_t group, const PartSpikes& spikes, const NeededSpikes* only) {
-  const std::size_t first = positions_.size() * group / gaps_.size();
-  const std::span positions =
-      positions_.subspan(first, positions_.size() * (group + 1) / gaps_.size() - first);
-  std::vector<Step> steps;
-  std::size_t size = 0;
-  for (const std::uint32_t position : positions) {
-    spikes.read(neurons_[position], steps);
-    size += (only != nullptr ? only->count(position) : history_.impl().past[position].steps.size()) +
-            steps.size() + 2;
-  }
-  const std::optional<SlowTraces>& slow = history_.impl().slow;
-  if (traces_before_[group].size() < size) {
-    gaps_[group] = {};
-    gaps_[group] = LargeArray<Gap>((size + size / 8) * (slow ? 2 : 1));
-    traces_before_[group] = LargeArray<double>(size + size / 8);
-  }
-  Gap* next = gaps_[group].data();
-
-  for (const std::uint32_t position : positions) {
-    const PastSpikes& past = history_.impl().past[position];
-    const auto add_spike = [&](std::size_t nth) {
-      // No synapse asks for the traces that the history has forgotten.
-      const std::size_t later = past.steps.size() - 1 - nth;
-      next[-1].end = past.steps[nth];
-      if (slow) next[size - 1] = {slow->of(position)[nth]};
-      *next++ = {Gap::never, later < past.traces.size() ? past.traces[past.traces.size() - 1 - later] : 1};
+void ReplayTargets::take(const PartSpikes& spikes, const NeededSpikes* only, Workers* workers) {
+  const auto for_each_target = [&](const auto& visit) {
+    const auto take_part = [&, parts = workers != nullptr ? workers->size() : 1](Worker part) {
+      std::vector<Step> steps;
+      for (std::size_t nth = positions_.size() * part / parts; nth < positions_.size() * (part + 1) / parts;
+           ++nth) {
+        spikes.read(neurons_[positions_[nth]], steps);
+        visit(positions_[nth], steps);
+      }
     };
-    Gap* const oldest = next + 1;
-    *next++ = {0, 0};
-    *next++ = {Gap::never, 0};
-    if (only != nullptr) {
-      only->for_each(position, add_spike);
-    } else {
-      for (std::size_t nth = 0; nth < past.steps.size(); ++nth) add_spike(nth);
-    }
-    TargetGaps& target = targets_[position];
-    target.present = next - 1;
-    target.before.fill(0);
-    const Gap* ended = target.present;
-    for (auto step = target.before.begin(); step != target.before.end() && ended != oldest; ++step)
-      *step = static_cast<std::int32_t>((--ended)->end);
-    spikes.read(neurons_[position], steps);
-    for (const Step step : steps) {
-      history_.add(position, step);
-      add_spike(past.steps.size() - 1);
-    }
-    all_gaps_[position] = {oldest, next};
+    workers != nullptr ? workers->run(take_part) : take_part(0);
+  };
+  std::ranges::fill(firsts_, 0);
+  for_each_target([&](std::uint32_t position, std::span<const Step> steps) {
+    firsts_[position + 1] =
+        (only != nullptr ? only->count(position) : history_.impl().past[position].steps.size()) +
+        steps.size() + 1;
+  });
+  std::partial_sum(firsts_.begin(), firsts_.end(), firsts_.begin());
+  make_room();
+  for_each_target(
+      [&](std::uint32_t position, std::span<const Step> steps) { fill_gaps(position, steps, only); });
+}
 
-    if (slow) {
-      slow_distances_[position] = size;
-      next[size - 1] = {};
-    }
-    double* before = &traces_before_[group][oldest - gaps_[group].data()];
-    present_traces_before_[position] = before + (target.present - oldest);
-    *before = 0;
-    for (const Gap* gap = oldest; gap + 1 != next; ++gap, ++before) {
-      const double length = gap->end - gap[-1].end;
-      before[1] = length == 0 ? *before : HWY_NAMESPACE::decayed(gap->trace, length * exponents()[position]);
-    }
+void ReplayTargets::make_room() {
+  const std::size_t size = firsts_.back();
+  if (size > std::numeric_limits<GapPlace>::max() / place_of_gap(1))
+    throw InputError(
+        fmt::format("{} spikes are too many for one process to replay at once: use more processes", size));
+  if (size <= gaps_.size()) return;
+  gaps_ = {};
+  traces_before_ = {};
+  slow_traces_ = {};
+  gaps_ = LargeArray<Gap>(size + size / 8);
+  traces_before_ = LargeArray<double>(gaps_.size());
+  if (history_.impl().slow) slow_traces_ = LargeArray<double>(gaps_.size());
+}
+
+void ReplayTargets::fill_gaps(std::uint32_t position, std::span<const Step> steps, const NeededSpikes* only) {
+  const std::optional<SlowTraces>& slow = history_.impl().slow;
+  const PastSpikes& past = history_.impl().past[position];
+  const std::size_t oldest = firsts_[position];
+  std::size_t last = oldest;
+  gaps_[last] = {};
+  traces_before_[last] = 0;
+  const auto add_spike = [&](std::size_t nth) {
+    Gap& ended = gaps_[last];
+    ended.end = past.steps[nth];
+    if (slow) slow_traces_[last] = slow->of(position)[nth];
+    const double length = ended.end - ended.start;
+    traces_before_[last + 1] = length == 0
+                                   ? traces_before_[last]
+                                   : HWY_NAMESPACE::decayed(ended.trace, length * exponents()[position]);
+    // No synapse asks for the traces that the history has forgotten.
+    const std::size_t later = past.steps.size() - 1 - nth;
+    gaps_[++last] = {later < past.traces.size() ? past.traces[past.traces.size() - 1 - later] : 1, ended.end};
+  };
+  if (only != nullptr) {
+    only->for_each(position, add_spike);
+  } else {
+    for (std::size_t nth = 0; nth < past.steps.size(); ++nth) add_spike(nth);
+  }
+  TargetGaps& target = targets_[position];
+  target = {.present = place_of_gap(last)};
+  for (std::size_t back = 0; back < std::min(target.before.size(), last - oldest); ++back)
+    target.before[back] = gaps_[last - back].start;
+  for (const Step step : steps) {
+    history_.add(position, step);
+    add_spike(past.steps.size() - 1);
   }
 }
 

@@ -21,8 +21,8 @@ void RowReplayer::add(const LearningRow& row) {
         .first->second.replay(row);
   KnownSource known = known_[row.source % replay_window];
   if (known.source != row.source || row.type != type_) known = know(row);
-  if (known.first_gap == 0) return targets_.rounds(row.type).pass_all(row);
-  const Gap* const source = &source_gaps_[known.first_gap];
+  if (known.first_gap == none) return targets_.rounds(row.type).pass_all(row);
+  const GapPlace source = known.first_gap;
   const ReplayTargets::TargetGaps* const gaps = targets_.gaps().data();
   const LearningRow own = row;  // which the stores cannot alias
   for (std::size_t i = 0; i < own.targets.size();) {
@@ -55,8 +55,8 @@ RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
   const SynapseType type = row.type;
   const SourceId source = row.source;
   spikes_.read(source, steps_);
-  const std::size_t gaps = steps_.size() + 2;
-  if (type != type_ || used_gaps_ + gaps > lanes_.fallen_distance) {
+  const std::size_t gaps = steps_.size();
+  if (type != type_ || used_gaps_ + gaps > source_gaps_.size()) {
     finish();
     type_ = type;
     rule_.reset();
@@ -66,25 +66,29 @@ RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
     if (!rule_) declared_.emplace(declared_state(targets_.type(type)).value(), model_.step_ms);
     lanes_.rule = declared_ ? &*declared_ : nullptr;
     // It begins small, since a reader of weights makes many replayers.
-    lanes_.fallen_distance = std::max(std::min(usual_source_gaps, 2 * lanes_.fallen_distance + 512), gaps);
-    source_gaps_.resize(lanes_.fallen_distance * (declared_ ? 2 : 1));
+    source_gaps_.resize(std::max(std::min(usual_source_gaps, 2 * source_gaps_.size() + 512), gaps));
+    fallen_traces_.resize(declared_ ? source_gaps_.size() : 0);
+    lanes_.source_gaps = source_gaps_.data();
+    lanes_.fallen_traces = fallen_traces_.data();
   }
   SourceTrace& trace = (afterwards_[source % replay_window] = {*row.trace}).trace;
-  const auto first_gap = static_cast<std::uint32_t>(used_gaps_ + 1);
-  if (!steps_.empty()) {
-    source_gaps_[used_gaps_++] = {static_cast<double>(trace.last_step)};
-    declared_ ? add_declared_gaps(trace) : add_source_gaps(trace);
-    source_gaps_[used_gaps_++] = {Gap::never, 0};
-  }
-  return known_[source % replay_window] = {source, steps_.empty() ? 0 : first_gap};
+  KnownSource& known = known_[source % replay_window] = {source};
+  if (steps_.empty()) return known;
+  known.first_gap = place_of_gap(used_gaps_);
+  declared_ ? add_declared_gaps(trace) : add_source_gaps(trace);
+  source_gaps_[used_gaps_ - 1].start |= Lanes::last_gap;
+  return known;
+}
+
+void RowReplayer::add_gap(double trace, Step start, Step end) {
+  source_gaps_[used_gaps_++] = {trace, static_cast<std::int32_t>(start), static_cast<std::int32_t>(end)};
 }
 
 void RowReplayer::add_declared_gaps(SourceTrace& trace) {
   for (const Step step : steps_) batch_.add(targets_.type(type_), step, trace);
   for (const Arrival& arrival : batch_.advance_all()) {
-    const auto [first, second] = declared_->fallen(*arrival.before, arrival.step);
-    source_gaps_[used_gaps_ + lanes_.fallen_distance] = {first, second};
-    source_gaps_[used_gaps_++] = {static_cast<double>(arrival.step), arrival.before->first};
+    fallen_traces_[used_gaps_] = declared_->fallen(*arrival.before, arrival.step);
+    add_gap(arrival.before->first, arrival.before->last_step, arrival.step);
   }
 }
 
@@ -99,7 +103,7 @@ void RowReplayer::add_source_gaps(SourceTrace& trace) {
 
   const double* decays = decays_.data();
   for (const Step step : steps_) {
-    source_gaps_[used_gaps_++] = {static_cast<double>(step), rule.gain(trace)};
+    add_gap(rule.gain(trace), trace.last_step, step);
     rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
 }

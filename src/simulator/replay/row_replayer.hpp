@@ -32,10 +32,11 @@ class RowReplayer {
   void finish();
 
  private:
+  static constexpr GapPlace none = ~GapPlace{0};
   /// A source's spikes, as they lie in source_gaps_.
   struct KnownSource {
     SourceId source = ~SourceId{0};
-    std::uint32_t first_gap = 0;  ///< 0 if it has none.
+    GapPlace first_gap = none;
   };
 
   /// What follows the part, for such a source.
@@ -48,6 +49,7 @@ class RowReplayer {
   /// Both pass the spikes in steps_ through the trace.
   void add_source_gaps(SourceTrace& trace);
   void add_declared_gaps(SourceTrace& trace);
+  void add_gap(double trace, Step start, Step end);
   void admit_waiting();
 
   const Model& model_;
@@ -63,7 +65,9 @@ class RowReplayer {
   Lanes lanes_{};
   std::array<WaitingSynapse, Lanes::most_waiting> waiting_{};
   std::size_t waiting_count_ = 0;
-  std::vector<Gap> source_gaps_;  // It grows only while no synapse waits. See Lanes::fallen_distance.
+  // Both grow only while no synapse waits.
+  std::vector<Gap> source_gaps_;
+  std::vector<std::array<double, 2>> fallen_traces_;
   std::size_t used_gaps_ = 0;
   std::vector<KnownSource> known_ = std::vector<KnownSource>(replay_window);
   std::vector<Afterwards> afterwards_ = std::vector<Afterwards>(replay_window);  // like those

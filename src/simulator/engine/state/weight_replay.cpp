@@ -135,7 +135,7 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
   } else if (!are_first || &model != &network_.model()) {
     draw_first_weights(model, network_, workers_);
   }
-  ReplayTargets targets(model, network_.share().neurons(), targets_, stages.history, workers_.size());
+  ReplayTargets targets(model, network_.share().neurons(), targets_, stages.history);
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
     load_factors(network_, workers_, past, targets);
   Shortcuts& shortcuts = stages.shortcuts;
@@ -232,7 +232,7 @@ void WeightReplay::replay_part(const Past& past, const PartSpikes& spikes, Learn
     if (chooses)
       add_silent_rows(model, network_, workers_, past.needed, asked,
                       [&](SourceId source) { return spikes.may_fire(source); });
-    workers_.run([&](Worker worker) { targets.take(worker, spikes, chooses ? &asked : nullptr); });
+    targets.take(spikes, chooses ? &asked : nullptr, &workers_);
   }
   workers_.run([&](Worker worker) {
     RowReplayer replayer(model, stages.modulations, targets, spikes);
