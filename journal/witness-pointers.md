@@ -7,7 +7,7 @@ the key depended on the first command's flags, on the origin's step and on any m
 
 ## The rule
 
-**Each start that claims a record leaves a pointer to it. A start whose disks name no witness goes on only after it has looked for one everywhere, and a look that fails refuses it.**
+**Each start that claims a record leaves a pointer to it. A start goes on only after it has looked for one everywhere, and a look that fails refuses it.**
 
 - The pointer's key depends on all that the run's first command fixes: the user, the model, the absolute path of the run's folder, a branch's origin, and its `--from-step` if it has one (bug 2785).
 - It is written after the claim and before any save: at the witness, which must work, and beside the secret and in the home folder, which may fail.

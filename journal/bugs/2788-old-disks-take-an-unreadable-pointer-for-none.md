@@ -4,8 +4,10 @@
 
 **How it shows.** It takes three faults: old disks, a replaced witness that is mounted again, and pointers that cannot be read. `resume` or `branch` then goes back to the old step without a word.
 
-**Cause.** A failed look refuses a start only if its disks name no witness.
+**Cause.** A failed look refused a start only if its disks named no witness.
 
-**Open.** No fix was tried. To refuse every such start would let a hanging home folder stop each run that has a sound witness, so it needs a narrower rule.
+**Fix.** One rule holds for all starts: a pointer that cannot be read refuses the command, and `branch` too. Recoveries within a command look for none.
 
-**Test.** `nor_do_they_if_the_pointers_cannot_be_read` in `tests/cli/witness/test_pointers.py` is an expected failure.
+The price is that a hanging home folder now stops the start of a run whose witness is sound, until the user adds `--new-witness`. A narrower rule was to go on if any place answers. It lost, since a start may have failed to write just that one.
+
+**Test.** `nor_do_they_if_the_pointers_cannot_be_read` in `tests/cli/witness/test_pointers.py`.

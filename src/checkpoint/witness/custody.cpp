@@ -98,9 +98,9 @@ std::optional<WitnessRecord> Custody::find_pointer(const std::string& given, con
   for (const std::string& place : places) {
     const WitnessName name{pointers_in(place), options_.witness.pointer_key};
     // The given witness is waited for, and only where it counts.
-    const Testimony seen = place == given && inquiry.rests_on_search() ? line_to(name).read(patience)
-                                                                       : look(name, inquiry, patience).seen;
-    if (seen.version && !seen.record && inquiry.rests_on_search())
+    const Testimony seen = place == given && inquiry.must_see_all() ? line_to(name).read(patience)
+                                                                    : look(name, inquiry, patience).seen;
+    if (seen.version && !seen.record && inquiry.must_see_all())
       refuse_blind_start(fmt::format("a pointer to a witness in {} is damaged", name.address));
     if (!seen.record || !seen.record->moved_to) continue;
     const bool is_news =
@@ -112,7 +112,7 @@ std::optional<WitnessRecord> Custody::find_pointer(const std::string& given, con
 
 /// At a place that the run may never have used.
 Custody::Source Custody::look(const WitnessName& name, const Inquiry& inquiry, Patience& patience) {
-  const bool is_strict = inquiry.rests_on_search();
+  const bool is_strict = inquiry.must_see_all();
   WitnessLine& line = line_to(name);
   const std::optional<Testimony> seen = line.look(patience, is_strict ? Duration::max() : longest_side_call);
   if (!seen && is_strict) refuse_blind_start(patience.cause());

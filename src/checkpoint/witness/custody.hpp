@@ -20,8 +20,8 @@ class Custody {
     bool is_start = true;
     bool offers_run_folder = false;  ///< As the last candidate.
 
-    /// Whether only a pointer or a candidate can tell that the run has gone further than its disks.
-    bool rests_on_search() const { return is_start && !stored && !accepts_new_witness && !accepts_loss; }
+    /// Whether a look that fails refuses the start. Old disks may name a witness that has been replaced.
+    bool must_see_all() const { return is_start && !accepts_new_witness && !accepts_loss; }
   };
 
   /// Whether the epoch's checkpoint may follow that save.

@@ -20,16 +20,12 @@ std::optional<spikemux::WitnessName> spikemux::pointed_witness(const WitnessOpti
                                                                std::uint64_t id, Epoch known) {
   std::optional<WitnessName> newest;
   for (const Path& place : options.candidates) {
-    try {
-      const auto entry = open_folder_witness(checkpoint::pointers_in(place), options.pointer_key)->look();
-      const auto pointer =
-          entry ? checkpoint::WitnessRecord::from_bytes(entry->content, options.pointer_key) : std::nullopt;
-      if (!pointer || !pointer->moved_to || pointer->claim != id || pointer->epoch <= known) continue;
-      known = pointer->epoch;
-      newest = pointer->moved_to;
-    } catch (const WitnessAway&) {
-      continue;
-    }
+    const auto entry = open_folder_witness(checkpoint::pointers_in(place), options.pointer_key)->look();
+    const auto pointer =
+        entry ? checkpoint::WitnessRecord::from_bytes(entry->content, options.pointer_key) : std::nullopt;
+    if (!pointer || !pointer->moved_to || pointer->claim != id || pointer->epoch <= known) continue;
+    known = pointer->epoch;
+    newest = pointer->moved_to;
   }
   return newest;
 }

@@ -128,6 +128,7 @@ std::optional<Placement> BalancedEngine::placement() const {
 void BalancedEngine::load(Step step, ItemReader& items) {
   if (const auto& origin = job_.manifest.origin; origin && job_.manifest.origins_log && step == origin->step)
     require_same_changes(communicator_, step, items, job_.manifest.origins_log, origin->folder);
+  monitor_.recall_vitals(step, items.totals());
   if (!sim::BranchItems::are_needed(model(), step)) return engine_->load(step, items);
   sim::BranchItems changed(model(), placement().value(), communicator_, items);
   engine_->load(step, changed);

@@ -30,6 +30,7 @@ struct Job {
   Settings settings;
   sim::Model model;
   bool is_served = false;  ///< A script drives the run, and says where it ends.
+  Step reported_step = 0;  ///< With --stop-above: where the report ended that this command has found.
   LargestShare largest_share = {};
   double largest_live_share =
       0;                      ///< Of a rank, whose learned weights the memory holds twice, for a LiveMove.

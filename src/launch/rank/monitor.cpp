@@ -134,6 +134,11 @@ void Monitor::on_vitals(const sim::Vitals& vitals, const sim::Model& model) {
   if (vitals_watch_.has_run_away()) keep_stopping();
 }
 
+void Monitor::recall_vitals(Step step, Totals totals) {
+  vitals_watch_.recall(step, std::move(totals));
+  if (vitals_watch_.has_run_away()) keep_stopping();
+}
+
 void Monitor::on_saved(Step step) {
   saved_step_ = step;
   if (step > first_step_) state_save();

@@ -72,6 +72,8 @@ class Monitor final : public RunObserver {
   bool stop_requested() override { return moving_ || changes_workers_ || user_wants_stop(); }
 
   void on_vitals(const sim::Vitals& vitals, const sim::Model& model);
+  /// Collective. See VitalsWatch::recall().
+  void recall_vitals(Step step, Totals totals);
 
   const VitalsWatch& vitals_watch() const { return vitals_watch_; }
   DiskWatch& disk_watch() { return disk_watch_; }

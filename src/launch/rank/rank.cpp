@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/checks/label.hpp"
-
+#include "launch/conversion/earlier_report.hpp"
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
+#include "launch/folder/checks/label.hpp"
 #include "launch/folder/files/model_copy.hpp"
 #include "launch/folder/files/syncing.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
@@ -150,6 +150,7 @@ class RankRun {
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       monitor_.disk_watch().during("write", report_file(job_.folder), [&] {
+        conversion::add_earlier_weights_digest(job_.folder, report);
         write_report(job_.folder, report, [&] {
           job_.check_folder();
           return job_.has_gone_on_since(communicator_.liveness().epoch);

@@ -1,7 +1,6 @@
 #include "launch/rank/vitals_watch.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <cstdint>
 
@@ -42,15 +41,24 @@ void VitalsWatch::take(const sim::Vitals& vitals, const sim::Model& model) {
     const std::lock_guard lock(mutex_);
     summary_ = std::move(summary);
   }
-  if (!job_.settings.stop_above_hz || has_run_away()) return;
-  for (std::size_t at = 0; at < vitals.rates_hz.size(); ++at) {
-    // Parrots relay a stimulus, at any rate.
-    if (vitals.rates_hz[at] <= *job_.settings.stop_above_hz || model.populations[at].model->counts_spikes)
-      continue;
-    runaway_ =
-        std::max(runaway_, std::uint64_t{std::bit_cast<std::uint32_t>(vitals.rates_hz[at])} << 32 | at);
-  }
-  if (has_run_away()) state_runaway();
+  judge(sim::Fastest::of(vitals, model));
+}
+
+void VitalsWatch::recall(Step step, Totals totals) {
+  if (!job_.settings.stop_above_hz) return;
+  using Meter = sim::VitalsMeter;
+  totals.resize(Meter::first_total + 1);
+  const Totals sums = all_reduce(communicator_, Channel::main, std::move(totals), Reduction::sum);
+  const Step own_told = std::max(job_.reported_step, job_.manifest.origin.value_or(Origin()).step);
+  const std::uint64_t told = all_reduce(communicator_, Channel::main, {own_told}, Reduction::max)[0];
+  const std::uint64_t measured = step - sums[Meter::first_total];
+  if (measured > told) judge(sim::Fastest::from_bits(sums[Meter::total_fastest]));
+}
+
+void VitalsWatch::judge(sim::Fastest fastest) {
+  if (has_run_away() || fastest.rate_hz <= job_.settings.stop_above_hz.value_or(sim::infinity)) return;
+  runaway_ = fastest.bits();
+  state_runaway();
 }
 
 void VitalsWatch::store(const sim::Vitals& vitals) try {
@@ -84,8 +92,9 @@ void VitalsWatch::add_runaway(Report& report) const {
   if (runaway == 0) return;
   state_runaway();
   const sim::VitalsLegend legend = legend_ ? *legend_ : sim::legend_of(job_.model);
-  report["runaway"] = {{"population", legend.populations.at(static_cast<std::uint32_t>(runaway))},
-                       {"rate_hz", std::bit_cast<float>(static_cast<std::uint32_t>(runaway >> 32))}};
+  const auto fastest = sim::Fastest::from_bits(runaway);
+  report["runaway"] = {{"population", legend.populations.at(fastest.population)},
+                       {"rate_hz", fastest.rate_hz}};
 }
 
 }  // namespace spikemux::launch

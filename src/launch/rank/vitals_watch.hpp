@@ -9,6 +9,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/status/vitals_file.hpp"
+#include "simulator/engine/state/vitals_meter.hpp"
 
 namespace spikemux::launch {
 
@@ -21,6 +22,10 @@ class VitalsWatch {
   /// All ranks get the same.
   void take(const sim::Vitals& vitals, const sim::Model& model);
 
+  /// Collective, with this rank's share of a checkpoint's totals. Judges the last reading before that
+  /// checkpoint, unless a report has told the user of that time, or it lies in a branch's origin.
+  void recall(Step step, Totals totals);
+
   /// For one rank of each folder, after take().
   void store(const sim::Vitals& vitals);
   void flush();
@@ -32,6 +37,8 @@ class VitalsWatch {
   void add_runaway(Report& report) const;
 
  private:
+  void judge(sim::Fastest fastest);
+
   const Job& job_;
   Communicator& communicator_;
   DiskWatch& disk_watch_;
@@ -39,7 +46,7 @@ class VitalsWatch {
   bool is_rewired_ = false;
   std::optional<VitalsFile> file_;
   Epoch epoch_of_file_ = 0;
-  std::uint64_t runaway_ = 0;  // its rate's bits, and then its position
+  std::uint64_t runaway_ = 0;  // Fastest::bits()
   mutable std::mutex mutex_;
   std::string summary_;
 };

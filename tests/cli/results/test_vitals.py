@@ -5,7 +5,6 @@ import json
 import signal
 
 import pytest
-from known_bugs import demand, open_bug
 from lab import ENDLESS, send, until
 
 # Every synapse is in the sample. The pairings drive one projection to Wmax and another to 0.
@@ -105,13 +104,25 @@ def test_a_population_that_runs_away_stops_the_run(lab):
     lab.check(model="model.toml")
 
 
-@open_bug(2695, "a kill in a runaway's stop loses the verdict")
-def test_a_runaway_is_named_after_a_kill_in_its_stop(lab):
-    burst = ("--set=stimulus.1.start=500", "--set=stimulus.1.stop=900", "--stop-above", 100)
-    lab.call("run", "model.toml", "--out", "run", "--duration", 1400, *burst, expect=3)
+BURST = ("--set=stimulus.1.start=500", "--set=stimulus.1.stop=900", "--stop-above", 100, "--duration", 1400)
+
+
+@pytest.mark.parametrize("processes", [1, 3])
+def test_a_runaway_is_named_after_a_kill_in_its_stop(lab, processes):
+    lab.call("run", "model.toml", "--out", "run", *BURST, "--processes", 2, expect=3)
+    runaway = lab.report()["runaway"]
     (lab.path / "run/report.json").unlink()  # A kill after the stop's save leaves none.
-    done = lab.call("resume", "run", expect=None)
-    demand("beyond --stop-above" in done.stderr, done.stderr)
+    done = lab.call("resume", "run", "--processes", processes, expect=3)
+    assert "beyond --stop-above" in done.stderr and lab.report()["runaway"] == runaway
+    lab.call("resume", "run")  # The user has been told now.
+    lab.check(model="run/model/model.toml")
+
+
+def test_a_branch_does_not_stop_for_its_origins_runaway(lab):
+    lab.call("run", "model.toml", "--out", "run", *BURST, expect=3)
+    lab.call("branch", "run", "--out", "branch", "--stop-above", 100, "--duration", 1200)
+    (lab.path / "branch/report.json").unlink()
+    lab.call("resume", "branch", "--duration", 1400)
 
 
 def test_readings_go_on_after_a_fault(lab):

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from earlier import DATA
-from known_bugs import demand, open_bug
 from lab import MODEL
 
 
@@ -20,9 +19,13 @@ def test_a_repeated_command_keeps_the_digest_of_weights_that_no_checkpoint_holds
         (lab.path / "run/report.json").unlink()  # as after a kill during the next command
 
 
-@open_bug(2846, "the summary of release 0.10.0 has no digest, and its report is replaced")
 def test_a_repeated_command_keeps_the_digest_that_an_earlier_release_reported(lab):
     shutil.copytree(DATA / "summary-0.10.0", lab.path, dirs_exist_ok=True)
     digest = lab.report()["weights_digest"]
-    lab.call("run", "model.toml", "--out", "run", "--resume", "--checkpoint-every", "never", "--threads", 1)
-    demand(lab.report().get("weights_digest") == digest)
+    words = ("run", "model.toml", "--out", "run", "--resume", "--checkpoint-every", "never", "--threads", 1)
+    for _ in range(2):
+        lab.call(*words)
+        assert lab.report()["weights_digest"] == digest
+        (lab.path / "run/report.json").unlink()  # as after a kill during the next command
+    lab.call(*words, "--duration", 60)
+    assert lab.report()["weights_digest"] != digest

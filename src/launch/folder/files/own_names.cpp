@@ -122,8 +122,8 @@ bool is_own_folder(std::string_view name) {
 
 bool is_own_file(std::string_view name) {
   return name == "run.json" || name == spare_manifest_file({}).native() || name == "report.json" ||
-         name == "trace.json" || std::ranges::count(answers_names, name) > 0 || is_machine_file(name) ||
-         is_numbered(name, "run.json.format", "");
+         name == earlier_report_name || name == "trace.json" || std::ranges::count(answers_names, name) > 0 ||
+         is_machine_file(name) || is_numbered(name, "run.json.format", "");
 }
 
 bool is_transient_name(std::string_view name) {

@@ -8,6 +8,9 @@
 
 namespace spikemux::launch {
 
+/// See conversion/earlier_report.hpp.
+inline constexpr std::string_view earlier_report_name = "report.json.earlier";
+
 inline constexpr const char* answers_name = "answers.log";
 inline constexpr const char* spare_answers_name = "answers.log.spare";
 inline constexpr const char* copied_answers_name = "answers.log.copy";

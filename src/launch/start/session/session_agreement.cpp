@@ -4,6 +4,7 @@
 
 #include "base/reading.hpp"
 #include "launch/conversion/conversion.hpp"
+#include "launch/conversion/earlier_report.hpp"
 #include "launch/folder/checks/earlier_results.hpp"
 #include "launch/folder/checks/finish.hpp"
 #include "launch/folder/checks/identity.hpp"
@@ -413,6 +414,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   }
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
+  if (const auto ending = job_.settings.stop_above_hz ? read_ending(job_.folder) : std::nullopt)
+    job_.reported_step = ending->last_step;
   if (is_too_short) {
     // A killed script's run goes to where that wanted it. The log may yet lose its end, so run.json gets this
     // duration only from the ranks, once they have secured every copy.
@@ -446,7 +449,10 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
     if (waits_outside_ && (has_had_company_ || !lock_->alone())) return remember_command(agreed.options);
     conversion::keep_earlier_manifest(job_.folder, earlier_);
     // Of the members that share a folder, only the first sees it as it was.
-    if (is_there(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
+    if (is_there(report_file(job_.folder))) {
+      conversion::keep_earlier_report(job_.folder, earlier_);
+      earlier_.keep(report_file(job_.folder));
+    }
     if (manifest_text(job_.folder) == found_manifest_) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));

@@ -1,5 +1,7 @@
 #include "launch/start/session/witness_choice.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -68,11 +70,16 @@ WitnessOptions witness_options(const Request& request, const Manifest& run, cons
 }
 
 std::optional<WitnessName> witness_of_origin(const Request& request, const Path& folder, const Manifest& run,
-                                             const StoredSteps& steps) {
+                                             const StoredSteps& steps) try {
   WitnessOptions options{.candidates = default_places(request), .pointer_key = pointer_key(folder, run)};
   if (const Path named = request.named_witness(); named.is_absolute()) options.candidates.push_back(named);
   const std::optional<WitnessName> pointed = pointed_witness(options, run.run, steps.epoch);
   return pointed ? pointed : steps.witness;
+} catch (const WitnessAway& away) {
+  throw InputError(fmt::format(
+      "cannot tell whether {} has gone further on other disks: {}; mend that, or add --accept-lost-steps to "
+      "begin at this folder's last step",
+      folder.string(), away.what()));
 }
 
 }  // namespace spikemux::launch

@@ -1,10 +1,28 @@
 #include "simulator/engine/state/vitals_meter.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 
 namespace spikemux::sim {
+
+Fastest Fastest::of(const Vitals& vitals, const Model& model) {
+  Fastest fastest;
+  for (std::uint32_t at = 0; at < vitals.rates_hz.size(); ++at) {
+    if (!model.populations[at].model->counts_spikes && vitals.rates_hz[at] >= fastest.rate_hz)
+      fastest = {at, vitals.rates_hz[at]};
+  }
+  return fastest;
+}
+
+Fastest Fastest::from_bits(std::uint64_t bits) {
+  return {static_cast<std::uint32_t>(bits), std::bit_cast<float>(static_cast<std::uint32_t>(bits >> 32))};
+}
+
+std::uint64_t Fastest::bits() const {
+  return std::uint64_t{std::bit_cast<std::uint32_t>(rate_hz)} << 32 | population;
+}
 
 VitalsMeter::VitalsMeter(Network& network, Workers& workers, Rank rank)
     : network_(network),
@@ -20,10 +38,12 @@ void VitalsMeter::go_on_from(Step step, const Totals& saved) {
                  saved.end());
   loaded_.resize(1 + network_.model().populations.size());
   counts_ = loaded_;
+  fastest_ = loaded_fastest_ = saved.size() > total_fastest ? saved[total_fastest] : 0;
 }
 
 void VitalsMeter::add_to(Totals& totals) const {
   totals.resize(first_total);
+  totals[total_fastest] = fastest_ - loaded_fastest_;
   std::ranges::transform(counts_, loaded_, std::back_inserter(totals), std::minus());
 }
 
@@ -53,6 +73,7 @@ const Vitals* VitalsMeter::measure(Communicator& communicator, const SpikeHistor
     newest_.rates_hz.push_back(static_cast<float>(static_cast<double>(sums[1 + at]) / neurons / seconds));
   }
   std::ranges::fill(counts_, 0);
+  fastest_ = counts_steps_ ? Fastest::of(newest_, model).bits() : 0;
   return &newest_;
 }
 

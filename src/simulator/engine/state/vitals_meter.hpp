@@ -10,8 +10,21 @@
 
 namespace spikemux::sim {
 
+/// The population with the highest rate in a reading. Parrots do not count, since they relay any rate.
+struct Fastest {
+  std::uint32_t population = 0;
+  float rate_hz = 0;
+
+  static Fastest of(const Vitals& vitals, const Model& model);
+  static Fastest from_bits(std::uint64_t bits);
+  /// They are in the order of the rates.
+  std::uint64_t bits() const;
+};
+
 class VitalsMeter {
  public:
+  /// This total is the newest reading's Fastest, so that a kill in a runaway's stop does not lose it.
+  static constexpr std::size_t total_fastest = 7;
   /// From this position on, the totals have the steps since the last reading, and each population's spikes.
   static constexpr std::size_t first_total = 8;
 
@@ -33,11 +46,13 @@ class VitalsMeter {
  private:
   Network& network_;
   Workers& workers_;
-  bool counts_steps_;  // Only one process does, since the totals add up.
+  bool counts_steps_;  // and keeps the fastest. Only one process does, since the totals add up.
   std::uint64_t period_;
   std::uint64_t due_ = 0;
   Totals counts_;
   Totals loaded_;
+  std::uint64_t loaded_fastest_ = 0;
+  std::uint64_t fastest_ = 0;
   std::optional<WeightProbes>
       probes_;  // from the first reading on, so that no build or recovery waits for it
   Vitals newest_;
