@@ -4,8 +4,8 @@
 
 #include <numeric>
 
+#include "launch/judged_run.hpp"
 #include "launch/system/limits.hpp"
-#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -13,46 +13,46 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-/// A rank of 16 cores whose moves take 2 s, on a machine that the test makes up.
-class MadeUpMachine {
- public:
-  /// What each second is like.
-  struct Weather {
-    std::vector<unsigned> taken = {};
-    double queued = 0;
-    double waited = 0.05;
-    bool are_left_idle = false;
-  };
+/// What each second is like for a rank.
+struct Weather {
+  std::vector<unsigned> taken = {};
+  double queued = 0;
+  double waited = 0.05;
+  bool are_left_idle = false;
+};
 
-  explicit MadeUpMachine(const std::vector<unsigned>& taken_at_start = {}, const Settings& settings = {}) {
+/// A rank of 16 cores, on a machine that the test makes up.
+class MadeUpRank {
+ public:
+  explicit MadeUpRank(const std::vector<unsigned>& taken_at_start = {}, const Settings& settings = {},
+                      Machine machines = 1, Duration taken_for = 1h) {
     std::iota(cores_.begin(), cores_.end(), 1000);  // No thread can be bound to these.
+    const auto find_taken = [&](std::span<const unsigned>, Duration lasting) {
+      return lasting <= taken_for ? taken_at_start : std::vector<unsigned>();
+    };
     workers_.emplace(
-        settings, 16, cores_, binding_, [this](const std::string& text) { told.push_back(text); },
-        CoreSenses{[&](std::span<const unsigned>) { return taken_at_start; },
-                   [this](const Binding&) { return crowding_; }, [this](unsigned) { return idle_; }});
+        settings, machines, 16, cores_, binding_, [this](const std::string& text) { told.push_back(text); },
+        CoreSenses{find_taken, [this](const Binding&) { return crowding_; },
+                   [this](unsigned) { return idle_; }});
+    workers_->begin_period(figures_);
   }
 
-  /// Returns the seconds until the workers have changed, or 0 if they have not.
-  int live(int seconds, const Weather& weather, Step last_step = max_step) {
+  /// Returns what other cores would save.
+  double live_a_second(const Weather& weather) {
     const auto part = [](double share) { return std::chrono::duration_cast<Duration>(1s * share); };
     crowding_.taken = weather.taken;
-    for (int second = 1; second <= seconds; ++second) {
-      figures_ = {figures_.time + 1s, figures_.step + 1, figures_.waited_for_workers + part(weather.waited)};
-      crowding_.queued += part(weather.queued);
-      idle_ += part(weather.are_left_idle ? 1 : 0);
-      if (workers_->wants_figures(figures_.time)) workers_->note(figures_, last_step, 2s);
-      bool has_dropped = false;
-      workers_->change_if_due([&] { has_dropped = true; });
-      if (has_dropped) return second;
-    }
-    return 0;
+    figures_ = {figures_.time + 1s, figures_.waited_for_workers + part(weather.waited)};
+    crowding_.queued += part(weather.queued);
+    idle_ += part(weather.are_left_idle ? 1 : 0);
+    return workers_->end_period(figures_);
   }
 
-  /// The run stands while another rank changes its workers, and all cores are idle.
+  /// The run stands for a move, and all cores are idle.
   void stand(Duration time) {
     workers_->change_if_due([] {});
     figures_.time += time;
     idle_ += time;
+    workers_->begin_period(figures_);
   }
 
   /// Those that take part in a job.
@@ -73,65 +73,117 @@ class MadeUpMachine {
   std::optional<RankWorkers> workers_;
 };
 
-MadeUpMachine::Weather one_busy_loop() { return {.taken = {1005}, .queued = 0.9, .waited = 0.5}; }
+/// Two ranks and their judge. A move takes 2 s.
+class MadeUpMachine {
+ public:
+  explicit MadeUpMachine(const std::vector<unsigned>& taken_at_start = {}, const Settings& settings = {})
+      : ranks{MadeUpRank(taken_at_start, settings), MadeUpRank(taken_at_start, settings)} {}
+
+  /// Returns the seconds until the run has stopped, or 0 if it has not.
+  int live(int seconds, const Weather& first, const Weather& second = {}, double seconds_left = 1e9) {
+    for (int lived = 1; lived <= seconds; ++lived) {
+      MoveJudge::Period period;
+      for (Rank rank = 0; rank < 2; ++rank) {
+        const Weather& weather = rank == 0 ? first : second;
+        period.ranks.push_back({1, 1, {2, 0}, measured_, ranks[rank].live_a_second(weather)});
+        period.own_s.push_back({static_cast<float>(ranks[rank].workers() / -16.0 + 2 + weather.waited)});
+      }
+      const float slowest = std::ranges::max(period.own_s)[0];
+      for (std::vector<float>& own : period.own_s) own[0] /= slowest;
+      period.intervals = static_cast<std::uint64_t>(1000 / slowest);
+      measured_ = {};
+      const auto move = judge_->note(std::move(period), 1000 / slowest * (seconds_left - lived));
+      if (!move) continue;
+      for (MadeUpRank& rank : ranks) rank.stand(2s);
+      measured_ = {2, 0};
+      judge_.emplace(machines_, move->shares, std::vector<Machine>(), move->ledger);
+      return lived;
+    }
+    return 0;
+  }
+
+  std::array<MadeUpRank, 2> ranks;
+
+ private:
+  Machines machines_ = machines_of(1, 2);
+  std::optional<MoveJudge> judge_{std::in_place, machines_, equal_shares(2)};
+  MoveCost measured_;
+};
+
+Weather one_busy_loop() { return {.taken = {1005}, .queued = 0.9, .waited = 0.6}; }
+Weather idle_again() { return {.are_left_idle = true}; }
+
+auto between(int least, int most) { return testing::AllOf(testing::Ge(least), testing::Le(most)); }
 
 TEST(RankWorkers, StartWithoutAFewTakenCores) {
-  EXPECT_EQ(MadeUpMachine().workers(), 16);
-  EXPECT_EQ(MadeUpMachine({1000, 1003, 1004, 1009}).workers(), 12);
-  EXPECT_EQ(MadeUpMachine({1000, 1003, 1004, 1009, 1010}).workers(), 16);
+  EXPECT_EQ(MadeUpRank().workers(), 16);
+  EXPECT_EQ(MadeUpRank({1000, 1003, 1004, 1009}).workers(), 12);
+  EXPECT_EQ(MadeUpRank({1000, 1003, 1004, 1009, 1010}).workers(), 16);
 }
 
-TEST(RankWorkers, LeaveACoreOnceStayingHasCostAMoveAndComeBackEverLater) {
+TEST(RankWorkers, OnSeveralMachinesLeaveNoCoreThatIsBusyForAMoment) {
+  EXPECT_EQ(MadeUpRank({1005}, {}, 1, 2s).workers(), 15);
+  EXPECT_EQ(MadeUpRank({1005}, {}, 2, 2s).workers(), 16);
+  EXPECT_EQ(MadeUpRank({1005}, {}, 2).workers(), 15);
+}
+
+TEST(RankWorkers, LeaveACoreThatStaysBusyAndComeBack) {
   MadeUpMachine machine;
   EXPECT_EQ(machine.live(100, {}), 0);
-  EXPECT_EQ(machine.live(100, one_busy_loop()), 6);
-  EXPECT_EQ(machine.workers(), 15);
+  EXPECT_THAT(machine.live(100, one_busy_loop()), between(12, 30));
+  EXPECT_EQ(machine.ranks[0].workers(), 15);
   EXPECT_EQ(machine.live(1000, {}), 0);
-  EXPECT_NEAR(machine.live(1000, {.are_left_idle = true}), 31, 1);
-  EXPECT_EQ(machine.workers(), 16);
-  EXPECT_THAT(machine.told,
+  EXPECT_THAT(machine.live(1000, idle_again()), between(35, 120));
+  EXPECT_EQ(machine.ranks[0].workers(), 16);
+  EXPECT_THAT(machine.ranks[0].told,
               ElementsAre(testing::HasSubstr("uses 15 of its 16 cores"), "uses all its 16 cores again"));
-  EXPECT_EQ(machine.live(100, one_busy_loop()), 7);
-  EXPECT_NEAR(machine.live(1000, {.are_left_idle = true}), 62, 1);
+  EXPECT_THAT(machine.ranks[1].told, testing::IsEmpty());
 }
 
-TEST(RankWorkers, AskForNoStopRightAfterAnotherRanks) {
-  MadeUpMachine undisturbed({1005}), machine({1005});
-  ASSERT_GT(undisturbed.live(100, {.are_left_idle = true}), 30);
-  ASSERT_EQ(machine.live(20, {.are_left_idle = true}), 0);
-  machine.stand(15s);
-  const int seconds_to_the_next_stop = machine.live(5, {.are_left_idle = true});
-  SKIP_AS_OPEN_BUG(2638, seconds_to_the_next_stop, 1);
+TEST(RankWorkers, AllTakeTheirCoresBackInOneStop) {
+  MadeUpMachine machine({1005});
+  EXPECT_EQ(machine.live(200, idle_again(), {}), 0) << "one gains nothing while the other lacks a core";
+  EXPECT_GT(machine.live(200, idle_again(), idle_again()), 0);
+  EXPECT_EQ(machine.ranks[0].workers() + machine.ranks[1].workers(), 32);
+  EXPECT_EQ(machine.live(1000, idle_again(), idle_again()), 0);
+}
+
+TEST(RankWorkers, UseAStopOnlyForWhatHasLasted) {
+  MadeUpRank rank({1005});
+  rank.stand(15s);
+  EXPECT_EQ(rank.live_a_second({}), 0) << "a stop makes no core idle";
+  for (const int seconds : {3, 6}) {
+    for (int second = 0; second < seconds; ++second) rank.live_a_second(idle_again());
+    rank.stand(2s);
+    EXPECT_EQ(rank.workers(), seconds == 3 ? 15 : 16);
+  }
 }
 
 TEST(RankWorkers, LeaveOnlyAsManyAsAreStillLacking) {
   MadeUpMachine machine;
   EXPECT_GT(machine.live(100, {.taken = {1001, 1002, 1003, 1004, 1005, 1006}, .queued = 1.9, .waited = 0.5}),
             0);
-  EXPECT_EQ(machine.workers(), 14);
+  EXPECT_EQ(machine.ranks[0].workers(), 14);
 }
 
 TEST(RankWorkers, StayWhereLeavingWouldNotPay) {
-  const std::vector<std::pair<const char*, MadeUpMachine::Weather>> cases = {
+  const std::vector<std::pair<const char*, Weather>> cases = {
       {"the others take its work", {.taken = {1005}, .queued = 0.9, .waited = 0.1}},
       {"they wait for another reason", {.waited = 0.5}},
       {"all cores are crowded", {.taken = {1005}, .queued = 8, .waited = 0.8}}};
   for (const auto& [name, weather] : cases) EXPECT_EQ(MadeUpMachine().live(1000, weather), 0) << name;
-  EXPECT_EQ(MadeUpMachine().live(10, one_busy_loop(), 10), 0) << "the run is about to end";
+  EXPECT_EQ(MadeUpMachine().live(25, one_busy_loop(), {}, 25), 0) << "the run is about to end";
 
   MadeUpMachine machine;
-  for (int burst = 0; burst < 20; ++burst)
-    EXPECT_EQ(machine.live(3, one_busy_loop()) + machine.live(3, {}), 0) << "it passes";
+  EXPECT_EQ(machine.live(8, one_busy_loop()) + machine.live(200, {}), 0) << "it passes";
 }
 
 TEST(RankWorkers, KeepToTheOptions) {
-  Settings forced, unsaved;
+  Settings forced;
   forced.workers = 16;
-  unsaved.checkpoint_when = CheckpointPolicy::When::never;
-  MadeUpMachine fixed({1005}, forced), without_checkpoints({1004}, unsaved);
-  EXPECT_EQ(fixed.live(100, one_busy_loop()) + without_checkpoints.live(100, one_busy_loop()), 0);
-  EXPECT_EQ(fixed.workers(), 16);
-  EXPECT_EQ(without_checkpoints.workers(), 15);
+  MadeUpMachine fixed({1005}, forced);
+  EXPECT_EQ(fixed.live(100, one_busy_loop()), 0);
+  EXPECT_EQ(fixed.ranks[0].workers(), 16);
 }
 
 TEST(TakenCores, AreFoundWhileThreadsSpinOnThem) {
@@ -139,8 +191,8 @@ TEST(TakenCores, AreFoundWhileThreadsSpinOnThem) {
     GTEST_SKIP() << "the kernel keeps no statistics";
   // The threads that look are in each other's way.
   const std::vector<unsigned> one_core_often(8, allowed_cores().back());
-  EXPECT_THAT(find_taken(one_core_often), testing::Contains(one_core_often.front()));
-  EXPECT_THAT(find_taken({}), testing::IsEmpty());
+  EXPECT_THAT(find_taken(one_core_often, 300ms), testing::Contains(one_core_often.front()));
+  EXPECT_THAT(find_taken({}, 1h), testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 #include "launch/rank/balanced_engine.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "launch/folder/checks/label.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
@@ -15,13 +18,12 @@
 namespace spikemux::launch {
 namespace {
 
-using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 /// In Ballot::any, a veto: some rank's period has not yet passed, or its weights are still under way.
 constexpr std::uint32_t not_yet = 1U << 31;
 /// Beside the build, a move takes a save and a load.
-constexpr Duration save_and_load_time = 500ms;
+constexpr double save_and_load_s = 0.5;
 /// For what crosses the network.
 constexpr double sending_s_per_byte = 1e-8;
 /// A worker gathers learned weights from their rows, and scatters them again.
@@ -39,6 +41,24 @@ Duration guess_interval(const sim::Model& model, const sim::EngineOptions& optio
   const double synapses =
       sim::plan(model, processes, workers, options, rate_hz).synapses / processes / workers;
   return in_seconds(synapses * rate_hz * model.interval_steps * model.step_ms / 1000 * delivery_s);
+}
+
+/// For the log. It names the machines that keep least.
+std::string reason_for(const MoveJudge::Move& move, const Machines& machines) {
+  constexpr std::size_t most_named = 8;
+  const auto share_of = [&](Machine machine) { return move.shares[machines.ranks_on(machine).front()]; };
+  std::vector<Machine> order(machines.count());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, share_of);
+  std::string text = fmt::format(
+      "other shares would have saved {:.0f}% of the last {:.0f} s, and a move should cost {:.1f} s; they are",
+      100 * move.saves, move.stretch_s, move.cost.lost_s);
+  for (const Machine machine : std::span(order).first(std::min(order.size(), most_named)))
+    text += fmt::format("{} {:.2f} on {}", machine == order.front() ? "" : ",", share_of(machine),
+                        machines.name(machine));
+  if (order.size() <= most_named) return text;
+  return fmt::format("{}, and {:.2f} to {:.2f} on the others", text, share_of(order[most_named]),
+                     share_of(order.back()));
 }
 
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
@@ -83,6 +103,7 @@ Digest BalancedEngine::connect() {
     largest_share_ = std::min(job_.largest_share.own, std::ranges::min(by_disks));
     agree_on_shares();
   }
+  begin_judging();
   sim::EngineOptions wanted = options_for(agreed_);
   wanted.moved = shards_.deal(model(), wanted);
   const Placement dealt = wanted.placement(model(), communicator_.size());
@@ -90,6 +111,7 @@ Digest BalancedEngine::connect() {
       !engine_ || wanted.hubs != options_.hubs || dealt.digest() != engine_->own_placement().digest();
   next_.reset();
   is_moving_ = false;
+  move_times_.on_connect();
   set_weights_aside(false);
   if (balances_) arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), dealt, rebuilds);
   if (rebuilds) build(std::move(wanted));
@@ -140,11 +162,11 @@ void BalancedEngine::agree_on_shares() {
   writer.put(agreed_.number);
   writer.array(agreed_.shares);
   writer.array(agreed_.hubs);
-  writer.put(agreed_.patience);
+  writer.put(agreed_.ledger);
   const Bytes newest = newest_of_all(communicator_, std::move(own));
   ByteReader reader(newest);
   agreed_ = {reader.get<std::uint64_t>(), reader.array<double>(), reader.array<Machine>(),
-             reader.get<double>()};
+             reader.get<MoveLedger>()};
 
   if (!all_fit(agreed_.shares)) {
     agreed_ = first_shares();
@@ -153,12 +175,24 @@ void BalancedEngine::agree_on_shares() {
     if (!job_.evicted.empty() && agreed_.hubs.empty() && former && all_fit(*former)) agreed_.shares = *former;
     return agree_on_shares();  // so that no rounding can differ between machines
   }
+}
+
+void BalancedEngine::begin_judging() {
   monitor_.set_moving(false);
   period_.reset();
   judge_.reset();
   // A run that promises to write no checkpoint has none to move at.
-  if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
-    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.patience, moves() > 0);
+  if (job_.settings.checkpoint_when == CheckpointPolicy::When::never) return;
+  const Machines& machines = communicator_.machines();
+  if (machines.count() == 1) {
+    if (all_reduce(communicator_, Channel::main, {workers_.may_change() ? 1U : 0U}, Reduction::max)[0] == 0)
+      return;
+    agreed_.shares = equal_shares(communicator_.size());  // The judge keeps them, whatever they are.
+    agree_on_shares();
+  } else if (!balances_) {
+    return;
+  }
+  judge_.emplace(machines, agreed_.shares, agreed_.hubs, agreed_.ledger);
 }
 
 // A machine that took another's place may have less memory.
@@ -173,7 +207,7 @@ BalancedEngine::NumberedShares BalancedEngine::first_shares() {
   const std::vector<Capacity> ranks = gather(communicator_, capacity_of(workers_.most(), largest_share_));
   std::vector<Machine> hubs = pick_hubs(ranks);
   Shares shares = balance(communicator_.machines(), ranks, hubs);
-  return {agreed_.number + 1, std::move(shares), std::move(hubs)};
+  return {agreed_.number + 1, std::move(shares), std::move(hubs), agreed_.ledger};
 }
 
 std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks) {
@@ -208,8 +242,7 @@ void BalancedEngine::forget_engine() {
 
 void BalancedEngine::build(sim::EngineOptions options) {
   const TimePoint began = Clock::now();
-  if (engine_ && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-    monitor_.on_notice("moving neurons to balance the load");
+  if (engine_ && speaks()) monitor_.on_notice("moving neurons to balance the load");
   forget_engine();
   options_ = std::move(options);
   steps_ = 0;
@@ -217,10 +250,14 @@ void BalancedEngine::build(sim::EngineOptions options) {
   engine_.emplace(model(), communicator_, workers_, options_);
   const bool is_live = replayer() != nullptr && can_move_alive(own_share_in(engine_->own_placement()));
   const auto carried = static_cast<double>(is_live ? replayer()->replayable_bytes() : 0);
-  sending_time_ = in_seconds(carried * sending_s_per_byte);
-  move_time_ = Clock::now() - began + save_and_load_time +
-               in_seconds((static_cast<double>(state_bytes()) - carried) * sending_s_per_byte +
-                          carried * carrying_s_per_byte / workers_.size());
+  guessed_cost_ = {.lost_s = to_seconds(Clock::now() - began) + save_and_load_s +
+                             (static_cast<double>(state_bytes()) - carried) * sending_s_per_byte +
+                             carried * carrying_s_per_byte / workers_.size(),
+                   .sending_s = carried * sending_s_per_byte};
+}
+
+void BalancedEngine::change_workers() {
+  if (move_times_.stands()) workers_.change_if_due([this] { forget_engine(); });
 }
 
 void BalancedEngine::rebuild(const std::function<void()>& edit) {
@@ -236,33 +273,60 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   shards_.store();
   steps_ += interval.last - interval.first + 1;
   step_ = interval.last;
-  if (move_times_.stands()) move_times_.on_going_on(Clock::now(), arriving_ != nullptr);
-  arriving_.reset();
-  const Ballot tally = leaving_ ? advance_beside_move(interval, ballot, record)
-                       : judge_ ? advance_and_judge(interval, ballot, record)
-                                : engine_->advance(interval, ballot, record);
+  const bool was_live = std::exchange(arriving_, {}) != nullptr;
+  const Ballot tally = next_ || is_moving_ ? advance_beside_move(interval, ballot, record)
+                       : judge_            ? advance_and_judge(interval, ballot, record)
+                                           : engine_->advance(interval, ballot, record);
+  if (move_times_.stands()) end_move(was_live);
   if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
   return tally;
 }
 
 Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   const TimePoint now = Clock::now();
-  if (!period_) period_ = {now, interval.first - 1, computed()};
-  if (!is_period_over(now - period_->time, (interval.last - period_->step) / model().interval_steps,
-                      move_time_))
-    ballot.any |= not_yet;
+  if (!period_) {
+    period_ = {now};
+    own_times_.emplace(communicator_.size(), own_time());
+    workers_.begin_period({now, stats().wait_for_workers});
+  }
+  if (!is_period_over(now - period_->time, ++period_->intervals)) ballot.any |= not_yet;
   const Ballot tally = engine_->advance(interval, ballot, record);
-  if ((tally.any & not_yet) == 0) compare_times(interval.last);
+  advancing_ += Clock::now() - now;
+  own_times_->count([this] { return own_time(); });
+  if ((tally.any & not_yet) == 0) end_period();
   return tally;
 }
 
-void BalancedEngine::compare_times(Step step) {
-  const PeriodStart start = *std::exchange(period_, {});
-  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_), largest_share_,
-                              to_seconds(Clock::now() - start.time), to_seconds(sending_time_)};
-  const double periods_left = static_cast<double>(model().last_step - step) / (step - start.step);
-  if (auto move = judge_->note(gather(communicator_, own), periods_left))
-    begin_move({agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience}, step);
+void BalancedEngine::end_period() {
+  const TimePoint now = Clock::now();
+  const PeriodStart start = *std::exchange(period_, PeriodStart{now});
+  Bytes own;
+  ByteWriter writer(own);
+  writer.put(MoveJudge::Figures{to_seconds(now - start.time), largest_share_, guessed_cost_,
+                                std::exchange(measured_cost_, {}),
+                                workers_.end_period({now, stats().wait_for_workers})});
+  writer.array(own_times_->take(own_time()));
+  MoveJudge::Period period{{}, {}, start.intervals};
+  for (const Bytes& bytes : communicator_.all_gather(Channel::main, std::move(own))) {
+    ByteReader reader(bytes);
+    period.ranks.push_back(reader.get<MoveJudge::Figures>());
+    period.own_s.push_back(reader.array<float>());
+  }
+  const Step last_step = job_.is_served ? max_step : model().last_step;
+  const std::optional<MoveJudge::Move> move =
+      judge_->note(std::move(period), static_cast<double>(last_step - step_) / model().interval_steps);
+  agreed_.ledger = judge_->ledger();
+  if (move) begin_move(*move);
+}
+
+void BalancedEngine::end_move(bool was_live) {
+  const auto [standing, cost] = move_times_.on_going_on(Clock::now(), was_live);
+  measured_cost_ = cost;
+  if (!speaks()) return;
+  monitor_.on_notice(
+      fmt::format("the move has cost {:.1f} s: it ran beside the simulation for {:.1f} s, and "
+                  "then stopped it for {:.1f} s",
+                  cost.lost_s, cost.sending_s, to_seconds(standing)));
 }
 
 // A run that copies its weights in every save has no replay to spare. A script may change them on their way.
@@ -278,45 +342,45 @@ double BalancedEngine::own_share_in(const Placement& placement) const {
          static_cast<double>(placement.sources());
 }
 
-void BalancedEngine::begin_move(NumberedShares next, Step step) {
-  last_interval_ = Clock::now();
-  next_ = std::move(next);
-  if (replayer() == nullptr) return ask_for_stop();
+void BalancedEngine::begin_move(const MoveJudge::Move& move) {
+  NumberedShares next{agreed_.number + 1, move.shares, agreed_.hubs, move.ledger};
   const Placement& from = engine_->own_placement();
-  const Placement to = shards_.preview(model(), options_for(*next_));
-  leaving_ = LiveMove::begin(communicator_, *engine_, step, from, to,
+  const Placement to = balances_ ? shards_.preview(model(), options_for(next)) : from;
+  if (balances_ && to.digest() == from.digest()) {  // The shards are too coarse to follow.
+    agreed_.shares = move.shares;
+    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.ledger);
+    return;
+  }
+  if (balances_ && speaks()) monitor_.on_notice(reason_for(move, communicator_.machines()));
+  move_times_.on_decision(Clock::now(), move.ledger.pace_before);
+  judge_.reset();
+  next_ = std::move(next);
+  if (!balances_ || replayer() == nullptr) return ask_for_stop();
+  leaving_ = LiveMove::begin(communicator_, *engine_, step_, from, to,
                              can_move_alive(std::max(own_share_in(from), own_share_in(to))));
   if (!leaving_) return ask_for_stop();
-  if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-    monitor_.on_notice("sending learned weights ahead, to balance the load");
+  if (speaks()) monitor_.on_notice("sending learned weights ahead, to balance the load");
 }
 
 Ballot BalancedEngine::advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record) {
-  if (!leaving_->has_arrived()) ballot.any |= not_yet;
+  if (leaving_ && !leaving_->has_arrived()) ballot.any |= not_yet;
   const Ballot tally = engine_->advance(interval, ballot, record);
-  leaving_->add(replayer()->fired());
-  const TimePoint now = Clock::now();
-  move_times_.on_sending(now - std::exchange(last_interval_, now));
+  if (leaving_) leaving_->add(replayer()->fired());
+  move_times_.on_interval(Clock::now(), leaving_ != nullptr);
   if (next_ && (tally.any & not_yet) == 0) ask_for_stop();
   return tally;
 }
 
 void BalancedEngine::ask_for_stop() {
   agreed_ = std::exchange(next_, {}).value();
-  judge_.reset();
   is_moving_ = true;
   monitor_.set_moving(true);
 }
 
 void BalancedEngine::close() {
-  const bool is_moving = std::exchange(is_moving_, false);
-  if (is_moving) move_times_.on_stop(Clock::now());
+  if (std::exchange(is_moving_, false)) move_times_.on_stop();
   if (leaving_) leaving_->end_sending();
   engine_->close();
-  if (is_moving || !judge_ || replayer() == nullptr) return;
-  // If the run goes on after this stop, some rank has changed its workers. No other need replay for that.
-  const Placement& own = engine_->own_placement();
-  leaving_ = LiveMove::begin(communicator_, *engine_, step_, own, own, can_move_alive(0));
 }
 
 void BalancedEngine::set_weights_aside(bool rebuilds) {
@@ -335,6 +399,19 @@ Totals BalancedEngine::with_final_weights(Totals totals, Step step) {
 Duration BalancedEngine::computed() const {
   const sim::EngineStats stats = engine_->stats();
   return stats.update + stats.deliver;
+}
+
+Duration BalancedEngine::own_time() const {
+  const sim::EngineStats all = stats();
+  // A modulator's collective hides the waiting for other ranks in that for the workers.
+  if (std::ranges::any_of(model().synapse_types,
+                          [](const auto& type) { return type.transmitter.has_value(); }))
+    return all.update + all.deliver;
+  return advancing_ - all.exchange.waiting - all.exchange.busy;
+}
+
+bool BalancedEngine::speaks() const {
+  return speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
 }
 
 sim::EngineStats BalancedEngine::stats() const {

@@ -1,18 +1,17 @@
 // A rank's engine, built for the shares that the ranks agree on at the start of each epoch.
 //
-// With --shares auto on several machines, the first shares follow the ranks' cores. The ranks then compare
-// their computing times now and then. To move, they ask for a stop, which saves, and the next run() builds
-// the engine anew and loads that checkpoint. Only the shards that change their owner are sent. Where the
-// memory allows, their learned weights go ahead in a LiveMove. A restarted rank takes over the shares of the
-// others.
+// With --shares auto on several machines, the first shares follow the ranks' cores. The ranks then give their
+// times to a MoveJudge now and then. To move, they ask for a stop, which saves, and the next run() builds the
+// engine anew and loads that checkpoint. Only the shards that change their owner are sent. Where the memory
+// allows, their learned weights go ahead in a LiveMove. A restarted rank takes over the shares of the others.
 #pragma once
 
 #include "launch/rank/job.hpp"
 #include "launch/rank/kept_shards.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/rank/move_times.hpp"
+#include "launch/rank/own_times.hpp"
 #include "launch/rank/rank_workers.hpp"
-#include "launch/rank/shares.hpp"
 #include "spikemux/live_move.hpp"
 
 namespace spikemux::launch {
@@ -49,6 +48,8 @@ class BalancedEngine final : public PortionedSimulation {
   void rebuild(const std::function<void()>& edit);
   /// Before connect(), which then builds for the job's model as it is by then.
   void forget_engine();
+  /// When run() has stopped, and is to be called again: a move's stop also serves to change the cores.
+  void change_workers();
   /// Collective. Whether learned weights have outgrown any rank's sums, so that all need the widest.
   bool agree_on_sums();
 
@@ -58,46 +59,48 @@ class BalancedEngine final : public PortionedSimulation {
   Duration compute_per_step() const;
   /// The time that the first engine's build took.
   Duration build_time() const { return first_build_time_; }
-  /// An estimate of how long a move makes this rank stand: to save, build and load.
-  Duration move_time() const { return move_time_; }
   const MoveTimes& move_times() const { return move_times_; }
-  std::uint64_t moves() const { return agreed_.number > 0 ? agreed_.number - 1 : 0; }
+  std::uint64_t moves() const { return balances_ && agreed_.number > 0 ? agreed_.number - 1 : 0; }
 
  private:
   struct NumberedShares {
     std::uint64_t number = 0;  ///< 0 before the first.
     Shares shares;
     std::vector<Machine> hubs = {};
-    double patience = 1;  ///< See MoveJudge.
+    MoveLedger ledger = {};
   };
 
-  /// Where the period began that the ranks will compare next.
+  /// Where the period began that the ranks will judge next.
   struct PeriodStart {
     TimePoint time;
-    Step step = 0;
-    Duration computed{};
+    std::uint64_t intervals = 0;  ///< Since then.
   };
 
   const sim::Model& model() const { return widened_ ? *widened_ : job_.model; }
   /// Ends the epoch, if the next can have wider sums.
   void go_back_for_wider_sums();
   void agree_on_shares();
+  void begin_judging();
   bool all_fit(const Shares& shares);
   NumberedShares first_shares();
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks);
   sim::EngineOptions options_for(const NumberedShares& shares) const;
   void build(sim::EngineOptions options);
   Ballot advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record);
-  void compare_times(Step step);
+  void end_period();
+  void end_move(bool was_live);
   /// Whether this rank has the memory to move the weights of such a share alive.
   bool can_move_alive(double share) const;
   double own_share_in(const Placement& placement) const;
-  void begin_move(NumberedShares next, Step step);
+  void begin_move(const MoveJudge::Move& move);
   Ballot advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void ask_for_stop();
   /// After a stop, while the engine still has its state.
   void set_weights_aside(bool rebuilds);
   Duration computed() const;
+  /// In all of advance_and_judge(), without what no share changes: the exchange, and waiting for other ranks.
+  Duration own_time() const;
+  bool speaks() const;
 
   const Job& job_;
   Communicator& communicator_;
@@ -112,8 +115,8 @@ class BalancedEngine final : public PortionedSimulation {
   sim::EngineStats earlier_;
   std::uint64_t steps_ = 0;  // of the present engine
   Duration first_build_time_{};
-  Duration move_time_{};
-  Duration sending_time_{};  // for all of this rank's weights, before a live move's stop
+  MoveCost guessed_cost_;
+  MoveCost measured_cost_;  // until the judge has it
 
   std::optional<Digest> final_digest_;  // of the weights, once this epoch has needed it
 
@@ -122,10 +125,11 @@ class BalancedEngine final : public PortionedSimulation {
   NumberedShares agreed_;
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;
+  std::optional<OwnTimes> own_times_;
+  Duration advancing_{};                // in advance_and_judge()
   std::optional<NumberedShares> next_;  // until their weights have arrived
   std::unique_ptr<LiveMove> leaving_;   // that this epoch has begun
   std::unique_ptr<LiveMove> arriving_;  // that has led to this epoch, until its first interval
-  TimePoint last_interval_;             // its end, beside a move
   bool is_moving_ = false;              // the stop has been asked for
   Step step_ = 0;                       // the last that was advanced
   MoveTimes move_times_;

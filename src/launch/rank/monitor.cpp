@@ -88,7 +88,6 @@ void Monitor::on_start(Step step) {
     if (!notes_.has_reported) remove_report(job_.folder, *make_guarded_disk(job_.folder, job_.check_folder));
   }
   first_step_ = step;
-  changes_workers_ = false;
   on_saved(step);
   state_start(step);
   simulates_in_ = epoch;
@@ -121,11 +120,10 @@ bool Monitor::speaks_for_folder() const {
   return rank == 0 || (notes_.has_other_disks && speaks_for_machine(rank, communicator_.machines(), {}));
 }
 
-void Monitor::on_interval(Interval interval) {
+void Monitor::on_interval(Interval /*interval*/) {
   const TimePoint now = Clock::now();
   notes_.intervals.store(notes_.intervals.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   interval_times_.add(now - std::exchange(interval_began_, now));
-  changes_workers_ = is_change_due_ && is_change_due_(interval.last, now);
 }
 
 void Monitor::on_vitals(const sim::Vitals& vitals, const sim::Model& model) {

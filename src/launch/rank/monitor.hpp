@@ -44,10 +44,8 @@ class Monitor final : public RunObserver {
     Monitor& monitor_;
   };
 
-  /// A move to other shares begins with a stop.
+  /// A move begins with a stop.
   void set_moving(bool moving) { moving_ = moving; }
-  /// So does a change of the workers. `is_due` is asked after each interval, with its last step.
-  void stop_for_workers(std::function<bool(Step, TimePoint)> is_due) { is_change_due_ = std::move(is_due); }
   bool user_wants_stop() const { return notes_.stop.load(std::memory_order_relaxed) != Stop::none; }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
   void keep_stopping() { notes_.ask_to_stop(Stop::patient); }
@@ -69,7 +67,7 @@ class Monitor final : public RunObserver {
   void on_saved(Step step) override;
   void on_notice(const std::string& text) override;
   void on_witness_away(const std::string& why) override { witness_watch_.note(why); }
-  bool stop_requested() override { return moving_ || changes_workers_ || user_wants_stop(); }
+  bool stop_requested() override { return moving_ || user_wants_stop(); }
 
   void on_vitals(const sim::Vitals& vitals, const sim::Model& model);
   /// Collective. See VitalsWatch::recall().
@@ -126,8 +124,6 @@ class Monitor final : public RunObserver {
   Histogram interval_times_;
   TimePoint interval_began_;
   bool moving_ = false;
-  std::function<bool(Step, TimePoint)> is_change_due_;
-  bool changes_workers_ = false;
 
   std::atomic<bool> building_{false};
   std::atomic<bool> started_{false};

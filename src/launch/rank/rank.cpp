@@ -67,15 +67,13 @@ class RankRun {
   Outcome build_and_simulate() {
     try {
       if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {})) sync_terms_or_fetch_them();
-      workers_.emplace(job_.settings, context_.cores.workers(), context_.cores.of(context_.core_share),
-                       binding_, [this](const std::string& text) {
+      workers_.emplace(job_.settings, communicator_.machines().count(), context_.cores.workers(),
+                       context_.cores.of(context_.core_share), binding_, [this](const std::string& text) {
                          monitor_.on_notice(fmt::format("rank {} {}", communicator_.rank(), text));
                        });
       engine_ = job_.manifest.has_changes()
                     ? &steered_.emplace(job_, communicator_, *workers_, monitor_).balanced()
                     : &plain_.emplace(job_, communicator_, *workers_, monitor_);
-      monitor_.stop_for_workers(
-          [this](Step step, TimePoint now) { return is_change_of_workers_due(step, now); });
       while (!simulate_and_leave()) continue;
     } catch (const std::exception& error) {
       // Once the report is there, all results are safe, and only the farewell failed.
@@ -129,7 +127,7 @@ class RankRun {
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;
     if (!result.finished && !user_wants_stop()) {
-      workers_->change_if_due([this] { engine_->forget_engine(); });
+      engine_->change_workers();
       return false;
     }
     if (!result.finished) monitor_.keep_stopping();
@@ -164,14 +162,6 @@ class RankRun {
     return true;
   } catch (const EpochEnded&) {
     return false;
-  }
-
-  bool is_change_of_workers_due(Step step, TimePoint now) {
-    if (workers_->wants_figures(now)) {
-      const Step last_step = job_.is_served ? max_step : job_.model.last_step;
-      workers_->note({now, step, engine_->stats().wait_for_workers}, last_step, engine_->move_time());
-    }
-    return workers_->is_change_due();
   }
 
   /// Collective.

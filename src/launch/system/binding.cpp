@@ -132,11 +132,16 @@ void Binding::apply(const BoundWorker& bound) const {
   CoreSet(holds_ ? std::vector{bound.core} : allowed_).bind_thread(bound.thread);
 }
 
-std::vector<unsigned> find_taken(std::span<const unsigned> cores) {
+std::vector<unsigned> find_taken(std::span<const unsigned> cores, Duration lasting) {
   if (busy_threads(queueing_within(20ms, cores)) == 0) return {};
-  // The second look tells a lasting program from a passing one.
-  std::vector<double> shares = queueing_within(150ms, cores);
-  std::vector<unsigned> taken(busy_threads(shares));
+  constexpr Duration look = 150ms;
+  std::vector<double> shares;
+  std::size_t fewest = cores.size();
+  for (Duration looked{}; fewest > 0 && looked < lasting; looked += look) {
+    shares = queueing_within(look, cores);
+    fewest = std::min(fewest, busy_threads(shares));
+  }
+  std::vector<unsigned> taken(fewest);
   for (unsigned& core : taken) {
     const auto most = std::ranges::max_element(shares);
     core = cores[most - shares.begin()];

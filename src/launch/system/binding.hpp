@@ -54,9 +54,9 @@ class Binding {
   TimePoint calm_since_;
 };
 
-/// One of the cores for each other thread that keeps them busy. Looking takes 20 ms, and longer if it finds
-/// some.
-std::vector<unsigned> find_taken(std::span<const unsigned> cores);
+/// One of the cores for each other thread that keeps them busy for so long. Looking takes 20 ms, and goes on
+/// while it finds some.
+std::vector<unsigned> find_taken(std::span<const unsigned> cores, Duration lasting);
 
 /// How long a core has been idle since the machine started, or 0 if the kernel does not tell.
 Duration time_idle(unsigned core);

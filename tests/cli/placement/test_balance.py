@@ -56,7 +56,7 @@ def test_a_slow_machine_gets_less_and_a_restarted_rank_takes_over_its_share(
         environment.setenv("SPIKEMUX_VECTORS", "off")
         slow = cluster.run(1, *options, model=model)
     fast = cluster.run(0, *options, model=model)
-    fast.when_logged("moving neurons")
+    slow.slow_down(lambda: "moving neurons" in fast.log)
     send(slow.when_saved_again()["pids"], signal.SIGKILL)
     slow.when_logged("starting it again")
     slow.when_saved_again()

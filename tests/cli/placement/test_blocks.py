@@ -16,7 +16,7 @@ def test_blocks_move_away_from_a_slow_machine(lab, monkeypatch):
         environment.setenv("SPIKEMUX_VECTORS", "off")
         slow = cluster.run(1, *options, model=UNEVEN)
     fast = cluster.run(0, *options, model=UNEVEN)
-    fast.when_logged("moving neurons")
+    slow.slow_down(lambda: "moving neurons" in fast.log)
     slow.when_saved_again()
     cluster.stop([fast, slow])
     assert float(lab.report()["shares"].split(",")[0]) > 1 and lab.report()["block_size"] > 1

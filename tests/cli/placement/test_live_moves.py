@@ -1,11 +1,10 @@
 """Learned weights go to their new machines beside the run, and a fault on the way costs only time."""
 
 import signal
-import time
 
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import ENDLESS, MODEL, PATIENCE_S, send
+from lab import ENDLESS, MODEL, send
 
 LEARNING = """
 [[synapse_type]]
@@ -35,22 +34,13 @@ def begin(lab):
     return model, cluster, runs
 
 
-def slow_down(run, is_enough):
-    pids, began = run.when_running()["pids"], time.monotonic()
-    while not is_enough():
-        assert time.monotonic() < began + PATIENCE_S, "waited in vain for neurons to move"
-        send(pids, signal.SIGSTOP)
-        time.sleep(0.01)
-        send(pids, signal.SIGCONT)
-        time.sleep(0.001)
-
-
 def test_a_slow_machine_sheds_neurons_without_a_replay(lab):
     model, cluster, runs = begin(lab)
-    slow_down(runs[1], lambda: "going on from" in runs[0].log)
+    runs[1].slow_down(lambda: "going on from" in runs[0].log)
     runs[0].when_saved_again()
     cluster.stop(runs)
     assert SENDING in runs[0].log and REPLAYING not in runs[0].log
+    assert "other shares would have saved" in runs[0].log and "the move has cost" in runs[0].log
     assert lab.report()["moving"]["live"] > 0 and lab.report()["recoveries"] == 0
     cluster.finish(model=model)
 
@@ -61,7 +51,7 @@ def test_a_rank_that_dies_at_the_end_of_a_move_costs_only_a_replay(lab, monkeypa
     model, cluster, runs = begin(lab)
     pids = runs[0].when_running()["pids"]
     with gates.closed("remove", ".probe"):  # which is among a recovery's last steps
-        slow_down(runs[1], lambda: gates.held("remove"))
+        runs[1].slow_down(lambda: gates.held("remove"))
         send(pids, signal.SIGKILL)
     runs[2].when_logged(REPLAYING)
     runs[2].when_saved_again()

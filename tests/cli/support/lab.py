@@ -116,6 +116,16 @@ class Command:
     def when_logged(self, text):
         until(lambda: text in self.log, f"the words {text!r}")
 
+    def slow_down(self, is_enough):
+        """A move takes 15 s to come. The ranks stand for most of it, which spares the reference."""
+        pids, began = self.when_running()["pids"], time.monotonic()
+        while not is_enough():
+            assert time.monotonic() < began + PATIENCE_S, "waited in vain for neurons to move"
+            send(pids, signal.SIGSTOP)
+            time.sleep(0.05)
+            send(pids, signal.SIGCONT)
+            time.sleep(0.001)
+
     def end(self):
         return self.process.wait(PATIENCE_S)
 
