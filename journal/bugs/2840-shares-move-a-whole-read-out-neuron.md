@@ -6,6 +6,6 @@
 
 **Cause.** `ShareLimit` took a disk's states to grow in proportion to its share, but neurons move whole.
 
-**Fix.** It first sets aside the room of two more neurons, or blocks, of each learning projection's targets. If that leaves none, the shares stay equal. The bound is pessimistic for many small populations, which then need more room to be balanced. Planning that room for everyone was the other way, but budgets from 0.10.0's `plan` would have failed.
+**Fix.** It first set aside the room of two more neurons, or blocks, of each learning projection's targets. That was far too much for many populations, and [2862](2862-many-areas-are-never-balanced.md) has replaced it. Planning that room for everyone was the other way, but budgets from 0.10.0's `plan` would have failed.
 
 **Test.** `test_shares_do_not_give_a_process_a_second_one_of_few_learning_neurons` in `tests/cli/disks/test_planned_room.py`.

@@ -6,7 +6,6 @@
 
 #include "base/reading.hpp"
 #include "launch/status/vitals_file.hpp"
-#include "simulator/engine/plan/fullest.hpp"
 #include "simulator/engine/plan/recording_bytes.hpp"
 #include "simulator/model/edges/edge_file.hpp"
 #include "simulator/replay/slices.hpp"
@@ -185,26 +184,16 @@ ShareLimit::ShareLimit(const sim::Model& model, const Settings& settings, Machin
     : machines_(machines) {
   const DiskUse use{machines, machines, is_branch, typical_rate_hz};
   // What is saved does not depend on the workers.
-  sim::Plan plan = sim::plan(model, settings.processes, 1, settings.engine, typical_rate_hz);
+  const sim::Plan plan = sim::plan(model, settings.processes, 1, settings.engine, typical_rate_hz);
   equal_bytes_ = room_of_states(model, settings, plan, use, 0);
-  const std::uint32_t block_size = settings.engine.placement(model, settings.processes).block_size();
-  const double lump = sim::lumped_weights(model, block_size) * sizeof(double);
-  plan.weight_bytes += lump;
-  plan.checkpoint_bytes += lump;
-  const double growth = room_of_states(model, settings, plan, use, 0) / equal_bytes_ - 1;
-  lump_percent_ = static_cast<int>(100 * std::max(0.0, growth));  // The margin holds the fraction.
-}
-
-int ShareLimit::states_percent_in(double room) const {
-  const double for_states = (room + equal_bytes_) / 2;
-  const int most = most_percent + lump_percent_;
-  const int percent =
-      static_cast<int>(std::clamp<double>(100 * for_states / equal_bytes_, least_percent, most));
-  return growth_by_share(percent, machines_) < growth_by_share(most, machines_) ? percent : most;
 }
 
 int ShareLimit::percent_in(double room) const {
-  return std::max(100, states_percent_in(room) - lump_percent_);
+  const double for_states = (room + equal_bytes_) / 2;
+  const int percent =
+      static_cast<int>(std::clamp<double>(100 * for_states / equal_bytes_, least_percent, most_percent));
+  return growth_by_share(percent, machines_) < growth_by_share(most_percent, machines_) ? percent
+                                                                                        : most_percent;
 }
 
 double disk_need(const sim::Model& model, const Settings& settings, const sim::Plan& plan,
@@ -229,7 +218,7 @@ double disk_need(const sim::Model& model, const Settings& settings, const sim::P
   // More room allows larger shares, which need more room. This is the least that holds what it allows.
   const ShareLimit limit(model, settings, use.machines, use.is_branch);
   int percent = least_percent;
-  while (limit.states_percent_in(need_with(percent)) > percent) ++percent;
+  while (limit.percent_in(need_with(percent)) > percent) ++percent;
   return need_with(percent);
 }
 

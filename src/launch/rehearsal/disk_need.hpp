@@ -30,15 +30,12 @@ class ShareLimit {
   ShareLimit(const sim::Model& model, const Settings& settings, Machine machines, bool is_branch);
 
   /// The largest share, in percent of an equal one, if each disk has so many bytes for the run.
+  /// A rank's learned weights may grow no more than that either: see launch/rank/share_room.hpp.
   int percent_in(double room) const;
-  /// What a disk's states may then come to, in percent of those of equal shares. It is more than the share
-  /// where single neurons have much of the learned weights.
-  int states_percent_in(double room) const;
 
  private:
   Machine machines_;
   double equal_bytes_ = 0;
-  int lump_percent_ = 0;  // what uneven shares may add to a disk's states, however close to equal they are
 };
 
 /// On the fullest disk, until the model's last step, with all shares that ShareLimit then allows. It is a

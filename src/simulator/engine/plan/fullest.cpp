@@ -62,15 +62,25 @@ std::vector<Bundle> placed_bundles(const Model& model, const Placement& placemen
   return bundles;
 }
 
+double part_on(const Placement& placement, Rank rank, SourceId first, std::uint32_t size) {
+  return 1.0 * (placement.count_below(rank, first + size) - placement.count_below(rank, first)) / size;
+}
+
+/// Spreads the `amount` evenly over those neurons.
+void add_by_rank(const Placement& placement, SourceId first, std::uint32_t size, double amount,
+                 std::span<double> by_rank) {
+  const bool has_few = size < by_rank.size();
+  for (std::uint32_t i = 0; has_few && i < size; ++i) by_rank[placement.rank_of(first + i)] += amount / size;
+  for (Rank rank = 0; !has_few && rank < by_rank.size(); ++rank)
+    by_rank[rank] += amount * part_on(placement, rank, first, size);
+}
+
 }  // namespace
 
 Fullest find_fullest(const Model& model, const Placement& placement, double parts) {
   const std::vector<Bundle> bundles = placed_bundles(model, placement);
   const auto is_small = [&](NeuronRange targets) {
     return targets.size < 20.0 * placement.processes() * placement.block_size();
-  };
-  const auto part_on = [&](Rank rank, SourceId first, std::uint32_t size) {
-    return 1.0 * (placement.count_below(rank, first + size) - placement.count_below(rank, first)) / size;
   };
   std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
   double others = 0;
@@ -83,30 +93,30 @@ Fullest find_fullest(const Model& model, const Placement& placement, double part
   const double most_neurons = placement.largest_count();
   for (Rank rank = 0; rank < by_rank.size(); ++rank)
     by_rank[rank] = others / parts * placement.count_on(rank) / most_neurons;
-  for (const auto& [targets, synapses] : onto_small) {
-    const bool has_few = targets.second < by_rank.size();
-    for (std::uint32_t i = 0; has_few && i < targets.second; ++i)
-      by_rank[placement.rank_of(targets.first + i)] += synapses / targets.second;
-    for (Rank rank = 0; !has_few && rank < by_rank.size(); ++rank)
-      by_rank[rank] += synapses * part_on(rank, targets.first, targets.second);
-  }
+  for (const auto& [targets, synapses] : onto_small)
+    add_by_rank(placement, targets.first, targets.second, synapses, by_rank);
   const auto fullest = static_cast<Rank>(std::ranges::max_element(by_rank) - by_rank.begin());
   std::vector<double> synapses(model.projections.size());
   for (const Bundle& each : bundles) {
-    synapses[each.projection] += is_small(each.targets)
-                                     ? each.synapses * part_on(fullest, each.targets.first, each.targets.size)
-                                     : each.synapses / parts;
+    synapses[each.projection] +=
+        is_small(each.targets)
+            ? each.synapses * part_on(placement, fullest, each.targets.first, each.targets.size)
+            : each.synapses / parts;
   }
   return {fullest, synapses};
 }
 
-double lumped_weights(const Model& model, std::uint32_t block_size) {
-  double weights = 0;
-  for (const Bundle& each : bundles_of(model)) {
-    weights += learned_doubles(model.synapse_types[model.projections[each.projection].type]) * each.synapses *
-               std::min(1.0, 2.0 * block_size / each.targets.size);
+std::vector<double> learned_doubles_by_rank(const Model& model, const Placement& placement) {
+  std::map<std::pair<SourceId, std::uint32_t>, double> by_targets;
+  for (const Bundle& each : placed_bundles(model, placement)) {
+    if (const unsigned doubles =
+            learned_doubles(model.synapse_types[model.projections[each.projection].type]))
+      by_targets[{each.targets.first, each.targets.size}] += doubles * each.synapses;
   }
-  return weights;
+  std::vector<double> by_rank(placement.processes());
+  for (const auto& [targets, doubles] : by_targets)
+    add_by_rank(placement, targets.first, targets.second, doubles, by_rank);
+  return by_rank;
 }
 
 double largest_learning_indegree(const Model& model) {

@@ -15,9 +15,8 @@ struct Fullest {
 /// Few targets spread unevenly, and so do blocks.
 Fullest find_fullest(const Model& model, const Placement& placement, double parts);
 
-/// The learned doubles that uneven shares may give a process beyond its proportion. Neurons are dealt out
-/// whole, in blocks of `block_size`, so it can get two more blocks of any projection's targets.
-double lumped_weights(const Model& model, std::uint32_t block_size);
+/// How many learned values each process is expected to have.
+std::vector<double> learned_doubles_by_rank(const Model& model, const Placement& placement);
 
 /// The most learning synapses that one neuron is expected to have.
 double largest_learning_indegree(const Model& model);
