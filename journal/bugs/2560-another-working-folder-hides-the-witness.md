@@ -6,6 +6,6 @@
 
 **Cause.** The places to search came from the present command alone.
 
-**Fix.** [The pointer](../witness-pointers.md) in the home folder names the place.
+**Fix.** [The pointer](../witness-pointers.md) in the home folder names the place. What is left is [2863](2863-a-start-that-reaches-no-pointer.md).
 
 **Test.** `a_job_finds_the_witness_from_another_working_folder` in `tests/cli/witness/test_pointers.py`.

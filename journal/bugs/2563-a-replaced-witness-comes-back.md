@@ -6,6 +6,6 @@
 
 **Cause.** Nothing that the old disk could find told of the new witness.
 
-**Fix.** [The pointer](../witness-pointers.md) is newer than the disk's name of a witness, and so takes its place. That page also shows why nothing can help a start that reaches no pointer.
+**Fix.** [The pointer](../witness-pointers.md) is newer than the disk's name of a witness, and so takes its place. That page also shows why nothing can help a start that reaches no pointer. What is left is [2863](2863-a-start-that-reaches-no-pointer.md).
 
 **Test.** `old_disks_do_not_believe_a_witness_that_was_replaced` in `tests/cli/witness/test_pointers.py`.

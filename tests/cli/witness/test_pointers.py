@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from commands import ends
+from known_bugs import demand, open_bug
 from lab import MODEL
 from witnesses import (
     LOST_STEPS,
@@ -190,6 +191,14 @@ def test_nor_do_they_if_the_pointers_cannot_be_read(lab, own_home):
     branch = ("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
     assert "cannot tell whether" in lab.call(*branch, expect=2).stderr
     lab.call(*branch, LOST_STEPS)
+
+
+@open_bug(2863, "a start that reaches no pointer cannot know of a later witness")
+def test_nor_do_they_if_the_later_start_had_other_places_for_its_pointers(lab, own_home):
+    cluster = old_disks_with_a_replaced_witness(lab)
+    for pointer in (*pointers_in(lab.path), *pointers_in(Path.home())):
+        shutil.rmtree(pointer)
+    demand(ends(resume_all(cluster, "--duration", 70)) == [2, 2])
 
 
 def test_a_home_that_cannot_be_written_stops_no_run(lab, monkeypatch):
