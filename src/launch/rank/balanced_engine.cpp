@@ -10,6 +10,7 @@
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/rank/gather.hpp"
 #include "launch/rank/saved_changes.hpp"
+#include "launch/rank/share_room.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/engine/plan/plan.hpp"
 #include "simulator/engine/state/branch_items.hpp"
@@ -99,8 +100,8 @@ Digest BalancedEngine::connect() {
   }
   shards_.recall();
   if (balances_) {
-    const std::vector<double> by_disks = gather(communicator_, job_.largest_share.of_any);
-    largest_share_ = std::min(job_.largest_share.own, std::ranges::min(by_disks));
+    largest_by_disks_ = std::ranges::min(gather(communicator_, job_.largest_share.of_any));
+    largest_share_ = std::min(job_.largest_share.own, largest_by_disks_);
     agree_on_shares();
   }
   begin_judging();
@@ -206,8 +207,18 @@ bool BalancedEngine::all_fit(const Shares& shares) {
 BalancedEngine::NumberedShares BalancedEngine::first_shares() {
   const std::vector<Capacity> ranks = gather(communicator_, capacity_of(workers_.most(), largest_share_));
   std::vector<Machine> hubs = pick_hubs(ranks);
-  Shares shares = balance(communicator_.machines(), ranks, hubs);
+  Shares shares =
+      with_room(equal_shares(communicator_.size()), balance(communicator_.machines(), ranks, hubs));
   return {agreed_.number + 1, std::move(shares), std::move(hubs), agreed_.ledger};
+}
+
+Shares BalancedEngine::with_room(const Shares& present, Shares wanted) const {
+  if (!balances_) return wanted;
+  const auto options_with = [&](const Shares& shares) { return options_for({0, shares}); };
+  const Placement equal =
+      options_with(equal_shares(communicator_.size())).placement(model(), communicator_.size());
+  return within_room(model(), equal, largest_by_disks_, present, std::move(wanted),
+                     [&](const Shares& shares) { return shards_.preview(model(), options_with(shares)); });
 }
 
 std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks) {
@@ -342,7 +353,8 @@ double BalancedEngine::own_share_in(const Placement& placement) const {
          static_cast<double>(placement.sources());
 }
 
-void BalancedEngine::begin_move(const MoveJudge::Move& move) {
+void BalancedEngine::begin_move(MoveJudge::Move move) {
+  move.shares = with_room(agreed_.shares, std::move(move.shares));
   NumberedShares next{agreed_.number + 1, move.shares, agreed_.hubs, move.ledger};
   const Placement& from = engine_->own_placement();
   const Placement to = balances_ ? shards_.preview(model(), options_for(next)) : from;

@@ -83,6 +83,8 @@ class BalancedEngine final : public PortionedSimulation {
   void begin_judging();
   bool all_fit(const Shares& shares);
   NumberedShares first_shares();
+  /// As much of the way to the `wanted` shares as the disks have room for.
+  Shares with_room(const Shares& present, Shares wanted) const;
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks);
   sim::EngineOptions options_for(const NumberedShares& shares) const;
   void build(sim::EngineOptions options);
@@ -92,7 +94,7 @@ class BalancedEngine final : public PortionedSimulation {
   /// Whether this rank has the memory to move the weights of such a share alive.
   bool can_move_alive(double share) const;
   double own_share_in(const Placement& placement) const;
-  void begin_move(const MoveJudge::Move& move);
+  void begin_move(MoveJudge::Move move);
   Ballot advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void ask_for_stop();
   /// After a stop, while the engine still has its state.
@@ -121,6 +123,7 @@ class BalancedEngine final : public PortionedSimulation {
   std::optional<Digest> final_digest_;  // of the weights, once this epoch has needed it
 
   KeptShards shards_;
+  double largest_by_disks_ = 1;
   double largest_share_ = 1;  // of this rank
   NumberedShares agreed_;
   std::optional<MoveJudge> judge_;  // while a move may be decided
