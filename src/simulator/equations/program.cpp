@@ -1,8 +1,9 @@
+#include "simulator/numerics/interleave_chains.hpp"
+//
 #include "simulator/equations/program.hpp"
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <limits>
 
 #include "simulator/equations/poisson.hpp"
@@ -161,6 +162,31 @@ class Machine {
     }
   }
 
+  /// For a long chain of operations on one or two operands. Four vectors go side by side, since one waits for
+  /// itself.
+  template <class Function>
+  HWY_NOINLINE void apply_chain(const Instruction& each, Function function) const {
+    constexpr std::size_t side_by_side = 4;
+    const std::size_t size = size_;
+    double* const to = column(each.to);
+    const double *first = column(each.a), *second = column(each.b);
+    const auto result = [&](std::size_t i) HWY_ATTR __attribute__((always_inline)) {
+      return function(hn::Load(d, first + i), hn::Load(d, second + i));
+    };
+    std::size_t i = 0;
+    for (; stride >= side_by_side * lanes && i + side_by_side * lanes <= size; i += side_by_side * lanes) {
+      V results[side_by_side];
+#pragma GCC unroll 4
+      for (std::size_t k = 0; k < side_by_side; ++k) results[k] = result(i + k * lanes);
+#pragma GCC unroll 4
+      for (std::size_t k = 0; k < side_by_side; ++k) hn::Store(results[k], d, to + i + k * lanes);
+    }
+    for (; i < size; i += lanes) hn::Store(result(i), d, to + i);
+  }
+#define SPIKEMUX_CHAIN(result) \
+  return apply_chain(          \
+      each, [=](V a, [[maybe_unused]] V b) HWY_ATTR __attribute__((always_inline)) { return result; })
+
   HWY_NOINLINE void run_costly(const Instruction& each) const {
     if (each.op == Op::solve) return solve(program_.solvers[each.a]);
     const std::size_t size = size_;
@@ -172,25 +198,25 @@ class Machine {
       case Op::sqrt:
         SPIKEMUX_FOR_LANES(hn::Sqrt(a));
       case Op::exp:
-        SPIKEMUX_FOR_LANES(unless_nan(a, exp(d, a)));
+        SPIKEMUX_CHAIN(unless_nan(a, exp(d, a)));
       case Op::expm1:
-        SPIKEMUX_FOR_LANES(unless_nan(a, expm1(d, a)));
+        SPIKEMUX_CHAIN(unless_nan(a, expm1(d, a)));
       case Op::log:
-        SPIKEMUX_FOR_LANES(unless_nan(a, log(d, a)));
+        SPIKEMUX_CHAIN(unless_nan(a, log(d, a)));
       case Op::sin_turns:
-        SPIKEMUX_FOR_LANES(sine(a));
+        SPIKEMUX_CHAIN(sine(a));
       case Op::held_sin_turns:
-        SPIKEMUX_FOR_LANES(least(most(sine(a), set(-1)), set(1)));
+        SPIKEMUX_CHAIN(least(most(sine(a), set(-1)), set(1)));
       case Op::power:
         SPIKEMUX_FOR_LANES(power(a, b));
       case Op::uniform:
         if (has_one_seed()) {
           const RandomKey key = key_of(0, *third);
-          SPIKEMUX_FOR_LANES(draw(a, b, key));
+          SPIKEMUX_CHAIN(draw(a, b, key));
         }
         for (std::size_t i = 0; i < size; ++i) {
-          const RandomBlock block = random_block(key_of(i, *third), static_cast<std::uint32_t>(second[i]),
-                                                 static_cast<std::uint32_t>(first[i]));
+          const RandomBlock block =
+              random_block(key_of(i, *third), lower_half(second[i]), lower_half(first[i]));
           to[i] = sim::unit_interval(half_of(block, 0));
         }
         break;
@@ -201,6 +227,7 @@ class Machine {
         break;
     }
   }
+#undef SPIKEMUX_CHAIN
 #undef SPIKEMUX_UNROLLED
 #undef SPIKEMUX_FOR_LANES
 
@@ -212,12 +239,20 @@ class Machine {
 
   /// Only neurons of several small populations may have more.
   bool has_one_seed() const {
-    const auto is_even = [&](const double* half) {
-      return std::memcmp(half, half + 1, (size_ - 1) * sizeof *half) == 0;
-    };
-    return is_even(column(program_.seed)) && is_even(column(program_.seed + 1));
+    const V lower = set(*column(program_.seed)), upper = set(*column(program_.seed + 1));
+    auto is_same = hn::FirstN(d, lanes);
+    for (std::size_t i = 0; i < size_; i += lanes) {
+      is_same = hn::And(
+          is_same, hn::And(hn::Eq(get(program_.seed, i), lower), hn::Eq(get(program_.seed + 1, i), upper)));
+    }
+    return hn::AllTrue(d, is_same);
   }
 
+  static std::uint32_t lower_half(double whole) {
+    return static_cast<std::uint32_t>(static_cast<std::uint64_t>(whole));
+  }
+
+  /// It takes only the lower 32 bits of the two.
   static HWY_INLINE V draw(V step, V neuron, const RandomKey& key) {
     const hn::RebindToUnsigned<D> bits;
     auto first = hn::Zero(bits), second = first;

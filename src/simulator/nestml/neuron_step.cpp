@@ -225,9 +225,9 @@ Node NeuronStep::uniform() {
     return graph_.subtract(x, graph_.multiply(high(x), graph_.number(0x1p32)));
   };
   const Node shift = graph_.apply(Op::floor, shifts_->parameter);
-  const Node step = low(graph_.add(inputs_[Input::step_number], low(shift)));
+  const Node step = graph_.add(inputs_[Input::step_number], low(shift));
   const Node place = graph_.add(inputs_[Input::neuron_number], shifts_->to_place);
-  const Node neuron = low(graph_.add(place, low(high(shift))));
+  const Node neuron = graph_.add(place, low(high(shift)));
   return graph_.apply(Op::uniform, step, neuron, graph_.number(static_cast<double>(draws_++)));
 }
 

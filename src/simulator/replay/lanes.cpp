@@ -1,4 +1,4 @@
-#include "simulator/dynamics/vectors/interleave_chains.hpp"
+#include "simulator/numerics/interleave_chains.hpp"
 //
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/replay/lanes.hpp"

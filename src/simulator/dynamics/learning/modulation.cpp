@@ -3,34 +3,14 @@
 #include <bit>
 #include <cmath>
 
-#include "simulator/numerics/math.hpp"
+#include "simulator/dynamics/learning/step_factors.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 /// A difference of two integrals loses as many digits as the decay has.
 constexpr double least_decay = 1.0 / 64;
-/// Below it, a level or a trace counts as 0, which keeps clear of denormal numbers.
-constexpr double tiny = 1e-100;
-
-/// Of exp(-rate * t) over one step.
-double integral_of_decay(double rate, double step_ms) {
-  return rate == 0 ? step_ms : -math::expm1(-rate * step_ms) / rate;
-}
-
-/// What one step does.
-struct StepFactors {
-  StepFactors(const DeclaredModulator& rule, double step_ms)
-      : level_decay(math::exp(-step_ms / rule.tau_ms)),
-        own_decay(std::max(tiny, math::exp(-step_ms / rule.own_tau_ms))),
-        of_level(rule.gain * integral_of_decay(1 / rule.tau_ms + 1 / rule.own_tau_ms, step_ms)),
-        of_baseline(rule.baseline * integral_of_decay(1 / rule.own_tau_ms, step_ms)) {}
-  bool operator==(const StepFactors&) const = default;
-
-  double gain(double level) const { return level * of_level - of_baseline; }
-
-  double level_decay, own_decay, of_level, of_baseline;
-};
+constexpr double tiny = StepFactors::tiny;
 
 bool is_odd(double value) { return (std::bit_cast<std::uint64_t>(value) & 1) != 0; }
 
@@ -95,13 +75,10 @@ void Modulation::revise(const SynapseTypeSpec& type, const SynapseTypeSpec& rene
   }
 }
 
-double Modulation::foreseen_integral(const DeclaredModulator& rule, double step_ms, Step step,
-                                     double time_ms) const {
+double Modulation::gain_in(Step step) const {
   const Point &after = points_[step - first_], &previous = points_[step - first_ - 1];
   const Point before = after.segment == previous.segment ? previous : Point();
-  const StepFactors one(rule, step_ms);
-  const double level = ((after.integral - before.integral) / before.decay + one.of_baseline) / one.of_level;
-  return StepFactors(rule, time_ms).gain(level * one.level_decay);
+  return (after.integral - before.integral) / before.decay;
 }
 
 void Modulation::add_step(double gain, double own_decay) {

@@ -71,9 +71,8 @@ class Modulation {
   /// change, and works the level out backwards from the present for them.
   void revise(const SynapseTypeSpec& type, const SynapseTypeSpec& renewed, double step_ms);
 
-  /// What an own trace of 1 adds to a weight in so much time after `step`, if the transmitter fires no more
-  /// from that step on. The step is after first().
-  double foreseen_integral(const DeclaredModulator& rule, double step_ms, Step step, double time_ms) const;
+  /// What an own trace of 1 adds to a weight in that step, which is after first().
+  double gain_in(Step step) const;
 
   /// Takes a synapse through the time after step `from`, up to step `to`, if that is later.
   void advance(Learned& synapse, Step from, Step to, WeightRange range) const {

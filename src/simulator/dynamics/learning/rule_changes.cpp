@@ -1,8 +1,7 @@
-#include "simulator/dynamics/vectors/interleave_chains.hpp"
+#include "simulator/numerics/interleave_chains.hpp"
 //
 #include "simulator/dynamics/learning/modulation.hpp"
 #include "simulator/dynamics/learning/rule_changes.hpp"
-#include "simulator/dynamics/learning/visits.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/learning/rule_changes.cpp"
@@ -17,6 +16,7 @@ namespace spikemux::sim::HWY_NAMESPACE::stdp {
 namespace {
 
 constexpr std::size_t stride = RuleColumns::capacity;
+constexpr std::size_t word_lanes = 64;
 struct alignas(line_bytes) Steps : std::array<double, stride> {};
 
 /// Whether the neuron has fired after `earlier`, and by `now`. A history keeps the last such spike.
@@ -39,7 +39,9 @@ class RulePass {
         room_(room),
         columns_(room.columns),
         modulation_(batch_.synapses.modulation),
-        has_own_(batch_.synapses.doubles > 1) {}
+        first_plain_(modulation_ != nullptr ? modulation_->start_of_plain_steps() : 0),
+        has_own_(batch_.synapses.doubles > 1),
+        has_visits_(batch_.synapses.type->visits && work.overtaken_count > 0) {}
 
   void run() {
     prepare_rows();
@@ -53,6 +55,7 @@ class RulePass {
       });
     }
     if (modulation_ == nullptr) pass_forgotten_spikes();
+    if (has_visits_) prepare_visits();
     for (std::size_t first = 0; first < work_.used_lanes; first += stride)
       pass_source_spikes(first, std::min(stride, work_.used_lanes - first));
   }
@@ -113,7 +116,7 @@ class RulePass {
       hn::Store(place_of(&tos[i]), places, &ends[i]);
     }
     const Modulation::Point* points = modulation_->points();
-    const V first_plain = hn::Set(d, modulation_->start_of_plain_steps());
+    const V first_plain = hn::Set(d, first_plain_);
     std::array<std::uint8_t, stride> crossing;
     std::size_t crossings = 0;
     for (std::size_t i = 0; i < size; i += lanes) {
@@ -292,19 +295,36 @@ class RulePass {
     }
   }
 
-  /// Only the few synapses whose target has a spike on its way can have any. Own values rule out row vectors.
+  /// Only the few synapses whose target has a spike on its way can have such pairings.
+  HWY_NOINLINE void prepare_visits() {
+    const SynapseTypeSpec& type = *batch_.synapses.type;
+    if (!room_.visits || !room_.visits->is_of(type, *modulation_))
+      room_.visits.emplace(type, work_.step_ms, *modulation_).tabulate();
+    std::fill_n(overtaken_.begin(), work_.used_lanes / word_lanes + 1, 0);
+    for (const SynapseKey& key : std::span(work_.overtaken.data(), work_.overtaken_count)) {
+      if (const std::size_t lane = synapse_of(key); lane < work_.used_lanes)
+        overtaken_[lane / word_lanes] |= std::uint64_t{1} << lane % word_lanes;
+    }
+  }
+
+  /// Own values rule out row vectors.
   HWY_NOINLINE void add_visits_pairings(std::size_t first, std::size_t size) {
-    const VisitsPairings pairings(*batch_.synapses.type, work_.step_ms, *modulation_);
-    for (std::size_t i = 0; i < size; ++i) {
-      const std::size_t target = target_of(work_.entries[first + i]);
-      const std::int32_t now = work_.nows[first + i];
-      if (work_.history.newest[target].step <= now) continue;
-      const std::size_t row = row_of(work_.keys[first + i]);
-      const Learned synapse =
-          pairings.added({columns_.weights[i], columns_.owns[i]}, batch_.source_traces[row], step_of(row),
-                         step_of(row) - now, work_.history.past[target].steps);
-      columns_.weights[i] = synapse.weight;
-      columns_.owns[i] = synapse.own;
+    static_assert(stride % word_lanes == 0);
+    for (std::size_t word = first; word < first + size; word += word_lanes) {
+      for (std::uint64_t bits = overtaken_[word / word_lanes]; bits != 0; bits &= bits - 1) {
+        const std::size_t lane = word + std::countr_zero(bits), i = lane - first;
+        const std::size_t target = target_of(work_.entries[lane]), row = row_of(work_.keys[lane]);
+        const std::int32_t now = work_.nows[lane];
+        const NewestSpikes& newest = work_.history.newest[target];
+        const std::span<const std::int32_t> spikes = newest.step_before <= now
+                                                         ? std::span(&newest.step, 1)
+                                                         : std::span(work_.history.past[target].steps);
+        const Learned synapse =
+            room_.visits->added({columns_.weights[i], columns_.owns[i]}, batch_.source_traces[row],
+                                step_of(row), step_of(row) - now, spikes);
+        columns_.weights[i] = synapse.weight;
+        columns_.owns[i] = synapse.own;
+      }
     }
   }
 
@@ -325,7 +345,7 @@ class RulePass {
       for (std::size_t i = 0; i < size; i += lanes)
         hn::Store(hn::Max(hn::Load(d, &froms[i]), hn::Load(d, &room_.steps[first + i])), d, &froms[i]);
       advance(froms, tos, size, true);
-      if (batch_.synapses.type->visits) add_visits_pairings(first, size);
+      if (has_visits_) add_visits_pairings(first, size);
     }
     columns_.pass_source_spikes(*batch_.synapses.type, size);
 #if HWY_TARGET <= HWY_AVX3
@@ -365,7 +385,10 @@ class RulePass {
   RuleChanges& room_;
   RuleColumns& columns_;
   const Modulation* modulation_;
+  Step first_plain_;
   bool has_own_;
+  bool has_visits_;
+  std::array<std::uint64_t, most_column_lanes / word_lanes + 2> overtaken_;  // a bit for each lane
 };
 
 }  // namespace

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "simulator/dynamics/learning/rule_columns.hpp"
 #include "simulator/dynamics/learning/stdp_work.hpp"
+#include "simulator/dynamics/learning/visits.hpp"
 
 namespace spikemux::sim {
 
@@ -25,7 +27,8 @@ struct RuleChanges {
   StdpBatch::Array<std::array<double, 2>> spans =
       {};  ///< With a modulator: the step that it is stored as of, and its own.
 
-  Column<double> slow_traces = {};  ///< By pairing of a chain.
+  Column<double> slow_traces = {};       ///< By pairing of a chain.
+  std::optional<VisitsPairings> visits;  ///< Of the last type that had any.
 };
 
 }  // namespace spikemux::sim

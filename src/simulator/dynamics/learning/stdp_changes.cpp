@@ -1,6 +1,6 @@
 // StdpKernel's arithmetic. A synapse's potentiations are a serial chain, and targets fire unevenly. So it
 // goes round by round, from the earliest pairings to the newest, and each round fills its vectors.
-#include "simulator/dynamics/vectors/interleave_chains.hpp"
+#include "simulator/numerics/interleave_chains.hpp"
 //
 #include "simulator/dynamics/neuron_parameters.hpp"
 

@@ -140,7 +140,7 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
   };
   // Those that two spikes have overtaken need lines from afar, which are first asked for together.
   std::size_t twice = 0;
-  for (const SynapseKey key : std::span(work.overtaken.data(), work.overtaken_count)) {
+  for (SynapseKey& key : std::span(work.overtaken.data(), work.overtaken_count)) {
     const std::size_t i = synapse_of(key);
     const std::size_t target = target_of(work.entries[i]);
     if (const std::int32_t before = work.history.newest[target].step_before; before < work.nows[i]) {
@@ -150,7 +150,7 @@ HWY_NOINLINE void find_earlier_traces(StdpWork& work) {
     }
     prefetch(&work.history.past[target].steps);
     prefetch(&work.history.past[target].traces);
-    work.overtaken[twice++] = key;
+    std::swap(work.overtaken[twice++], key);
   }
   for (const SynapseKey key : std::span(work.overtaken.data(), twice)) {
     const PastSpikes& past = work.history.past[target_of(work.entries[synapse_of(key)])];

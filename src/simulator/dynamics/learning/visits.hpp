@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <span>
+#include <vector>
 
 #include "simulator/dynamics/learning/modulation.hpp"
+#include "simulator/dynamics/learning/step_factors.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 
 namespace spikemux::sim {
@@ -15,8 +17,13 @@ namespace spikemux::sim {
 /// For one type that has visits. Any threads may use it at once.
 class VisitsPairings {
  public:
-  /// Keeps the references. `type` has the present parameters.
+  /// Keeps `modulation`. `type` has the present parameters.
   VisitsPairings(const SynapseTypeSpec& type, double step_ms, const Modulation& modulation);
+
+  /// Makes added() faster, which pays after about as many pairings as a slice has steps.
+  void tabulate();
+  /// Whether it is what these would give.
+  bool is_of(const SynapseTypeSpec& type, const Modulation& modulation) const;
 
   /// Adds them to a synapse that has been advanced to its source's spike in `step`. `source` is as after the
   /// spike before. `spikes` are the target's, ascending, and have all that came before that step.
@@ -33,17 +40,26 @@ class VisitsPairings {
   }
 
  private:
+  /// For the time from a source's spike to an arrival.
+  struct Ahead {
+    StepFactors factors;
+    double own_growth;  ///< Backwards.
+  };
+
+  Ahead ahead(Step steps) const;
   /// The last step in which a target's spike that reaches the synapse is paired twice. At most `step` if
   /// none.
   std::int64_t last_arrival(const SourceTrace& source, Step step) const;
   void add(Learned& synapse, const SourceTrace& source, Step step, Step arrival) const;
 
-  const StdpDopamineSynapse& rule_;
+  StdpDopamineSynapse rule_;
   Visits visits_;
   double step_ms_;
   Step horizon_;
   DeclaredModulator modulator_;
   const Modulation& modulation_;
+  StepFactors one_step_;
+  std::vector<Ahead> aheads_;  // from one step on
 };
 
 /// The step that a script's weights are of. With visits, that is the end of the last whole slice.
