@@ -8,6 +8,7 @@
 #include "launch/folder/files/manifest.hpp"
 #include "launch/folder/files/script_place.hpp"
 #include "launch/rank/shares.hpp"
+#include "launch/system/secret.hpp"
 #include "launch/system/shared_array.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/run.hpp"
@@ -36,6 +37,7 @@ struct Job {
       0;                      ///< Of a rank, whose learned weights the memory holds twice, for a LiveMove.
   bool is_temporary = false;  ///< Its script does not keep it.
   std::shared_ptr<ScriptsReturn> scripts_return = {};
+  std::uint64_t launch = random_id();  ///< Of this command, whose recoveries trust each other's LogSeal.
   Launchers launchers = {};
   bool can_evict = false;       ///< The launcher then decides when to give up, and the ranks never do.
   bool can_be_evicted = false;  ///< Enough others are left for that.

@@ -25,12 +25,12 @@ void require_same_changes(Communicator& communicator, Step step, const ItemReade
   require_same_changes(step, stored, changes, folder);
 }
 
-bool leads_to(const ChangeFile& log, Step slice_steps, Step step, const Totals& stored, bool is_saved) {
+bool leads_to(const Director& director, Step slice_steps, Step step, const Totals& stored, bool is_saved) {
+  const ChangeFile& log = director.log();
   // A release passes the held spikes before their time. Up to 0.10.0 only the step shows that.
   const bool was_released = stored.at(total_released) != 0 || step % slice_steps != 0;
   if (was_released && !(log.end().goal.is_release() && log.end().last_step <= step)) return false;
-  return is_saved || stored[total_step] != step ||
-         stored[total_changes] == sim::digest_of_changes(log.read(), step);
+  return is_saved || stored[total_step] != step || stored[total_changes] == director.changes_until(step);
 }
 
 }  // namespace spikemux::launch

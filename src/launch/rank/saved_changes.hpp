@@ -1,7 +1,7 @@
 // Ties a checkpoint of a script's run to the changes that it includes.
 #pragma once
 
-#include "launch/folder/files/change_file.hpp"
+#include "launch/serving/director.hpp"
 #include "simulator/engine/engine.hpp"
 
 namespace spikemux::launch {
@@ -26,8 +26,8 @@ void require_same_changes(Step step, Totals stored, std::optional<Digest> change
 void require_same_changes(Communicator& communicator, Step step, const ItemReader& items,
                           std::optional<Digest> changes, const Path& folder);
 
-/// Whether the `log` leads to the checkpoint with the `stored` totals. If that `is_saved`, other changes are
-/// left to require_same_changes(), since it is then the log that is wrong.
-bool leads_to(const ChangeFile& log, Step slice_steps, Step step, const Totals& stored, bool is_saved);
+/// Whether the `director`'s log leads to the checkpoint with the `stored` totals. If that `is_saved`, other
+/// changes are left to require_same_changes(), since it is then the log that is wrong.
+bool leads_to(const Director& director, Step slice_steps, Step step, const Totals& stored, bool is_saved);
 
 }  // namespace spikemux::launch

@@ -95,7 +95,7 @@ SteeredEngine::SteeredEngine(const Job& job, Communicator& communicator, RankWor
       balanced_(job_, communicator, workers, monitor),
       outbound_(communicator, workers.size()),
       log_copies_(communicator, job.folder, job.check_folder, monitor.disk_watch()),
-      answer_copies_(communicator, job_, log_copies_.disk()) {
+      answer_copies_(communicator, job_, log_copies_.disk(), monitor.disk_watch()) {
   model() = changeable(first_, job.manifest.slice_steps);
 #ifdef M_MXFAST
   // An edit frees thousands of small blocks. In the fast bins, the next large one would have to revisit them
@@ -127,12 +127,19 @@ Digest SteeredEngine::connect() {
   sim::LogPlace asked;
   if (returns)
     asked = after_entries(job_.scripts_return->asked_entries, sim::FoundLog(model_folder(job_.folder)));
-  sim::FoundLog log = log_copies_.settle(job_, holds_anywhere(returns.has_value()), is_in_use);
+  const auto firsts =
+      all_reduce(communicator_, Channel::main,
+                 {returns ? 1U : 0U, communicator_.rank() == 0 ? job_.launch : 0}, Reduction::max);
+  launch_ = firsts[1];
+  const std::uint64_t sealer = firsts[0] != 0 ? 0 : launch_;  // The files are yet to be cut.
+  answer_copies_.use_seals_for(sealer);
+  sim::FoundLog log = log_copies_.settle(job_, sealer, firsts[0] != 0, is_in_use);
   unshared_log_ = log;
   fetch_answers(returns.has_value(),
                 asked.entries > 0 && after_entries(asked.entries, log).chain != asked.chain);
   expect_return(log);
-  if (communicator_.rank() == 0 && (!is_in_use || returns)) director_.emplace(job_, log_copies_.disk(), log);
+  if (communicator_.rank() == 0 && (!is_in_use || returns))
+    director_.emplace(job_, log_copies_.disk(), log, log_copies_.seal(), answer_copies_.first_seal());
   if (director_) director_->connect(returns);
   model().origin = nullptr;
   agree_on_build();
@@ -190,7 +197,7 @@ bool SteeredEngine::leads_to(Step step, const std::function<Totals()>& totals, b
   stored.resize(steered_total_count);
   stored = all_reduce(communicator_, Channel::main, stored, Reduction::sum);
   const bool counts =
-      director_ && launch::leads_to(director_->log(), job_.manifest.slice_steps, step, stored, is_saved);
+      director_ && launch::leads_to(*director_, job_.manifest.slice_steps, step, stored, is_saved);
   return holds_anywhere(counts);
 }
 
@@ -199,7 +206,7 @@ void SteeredEngine::share_log() {
   if (!found) return;
   job_.check_folder();
   if (director_ && taken_back_) {  // The earlier start's, which its last checkpoint still needs.
-    const ChangeFile whole(log_copies_.disk(), *found, found->files);
+    const ChangeFile whole(log_copies_.disk(), log_copies_.seal(), *found, found->files);
     log_copies_.update(&whole, false);
     return;
   }
@@ -220,6 +227,8 @@ void SteeredEngine::welcome_back() {
     director_->welcome_back();
     job_.scripts_return->is_over[0] = true;
   }
+  log_copies_.seal().use_for(launch_);
+  answer_copies_.use_seals_for(launch_);
   taken_back_.reset();
 }
 
@@ -280,13 +289,11 @@ void SteeredEngine::go_to(Step step) {
   has_late_events_ = has_changed_learning_ = false;
   earlier_totals_.assign(sim::total_count, 0);
   loaded_totals_.assign(steered_total_count, 0);
-  if (director_) {
+  if (director_)
     require_changes_until(step, job_.folder, job_.manifest, director_->log().end(), job_.is_served);
-    director_->rewind();
-  }
 
-  sim::Model edited = unedited_model();
-  std::uint64_t builds = 0;
+  sim::Model edited;
+  std::uint64_t builds = go_to_summary(step, edited);
   while (goal_.passed < step) {
     const Order order = next_order();
     if (order.verb == Verb::advance) aim_at(order);
@@ -297,6 +304,7 @@ void SteeredEngine::go_to(Step step) {
     if (order.verb == Verb::set_weights && make_room(order.body, edited)) ++builds;
     if (order.verb != Verb::edit) continue;
     sim::Edit edit(edited, order.body);
+    if (director_) edits_.add(edit, order.body, edited);
     apply(edit, edited);
     if (edit.needs_build()) ++builds;
   }
@@ -311,6 +319,43 @@ void SteeredEngine::go_to(Step step) {
     engine().change(take_it, {.synapse_types = true, .tau_minus = true, .stimuli = true, .recorders = true});
   }
   has_begun_ = true;
+}
+
+std::uint64_t SteeredEngine::go_to_summary(Step step, sim::Model& edited) {
+  for (;;) {
+    std::optional<LogShortcut> shortcut;
+    if (director_) shortcut = director_->summaries().find(director_->log(), step);
+    const Bytes summary =
+        broadcast(communicator_, shortcut ? director_.value().summaries().read(*shortcut) : Bytes());
+    edited = unedited_model();
+    edits_ = {};
+    ByteReader in(summary);
+    // Wider sums are no edit, so a summary is only of use with the sums that it had.
+    const bool fits = !in.empty() && (in.varint() != 0) == has_widest_sums_;
+    const std::uint64_t builds = fits ? in.varint() : 0;
+    const bool is_restored =
+        fits && edits_.restore(in.rest(), edited, [&](sim::Edit& edit) { apply(edit, edited); });
+    if (!director_) edits_ = {};
+    if (!holds_anywhere(!is_restored && (shortcut || !summary.empty()))) {
+      if (director_) director_->rewind(shortcut);
+      return builds;
+    }
+
+    if (shortcut) director_.value().summaries().remove(*shortcut);
+  }
+}
+
+void SteeredEngine::summarise_log() {
+  const std::optional<LogShortcut> shortcut = director_.value().shortcut_for(passed_);
+  if (!shortcut || taken_back_) return;
+  director_.value().summaries().add_if_due(director_.value().log(), *shortcut, [&] {
+    Bytes summary;
+    ByteWriter out(summary);
+    out.varint(has_widest_sums_ ? 1 : 0);
+    out.varint(builds_);
+    out.raw(edits_.encode(model()));
+    return summary;
+  });
 }
 
 Order SteeredEngine::next_order() {
@@ -380,6 +425,7 @@ void SteeredEngine::edit(ByteView text) {
   if (director_) director_->accept();
   sim::Edit& edit = read.value();
   if (!edit.leaves_learning()) has_changed_learning_ = true;
+  if (director_) edits_.add(edit, text, model());
   for (const auto& [type, renewed] : edit.changed_types()) engine().settle(type, passed_, &renewed);
   if (edit.needs_build()) return rebuild_for(edit);
   engine().change([&] { edit.apply(model()); }, edit.renewal());
@@ -546,14 +592,16 @@ void SteeredEngine::save_brief(ItemWriter& items) {
 void SteeredEngine::before_saving() {
   send_events();
   secure_log(false);
-  if (director_) saved_history_ = {passed_, director_->changes_so_far()};
+  if (!director_) return;
+  saved_history_ = {passed_, director_->changes_so_far()};
+  summarise_log();
 }
 
 Digest SteeredEngine::history(Step step) const {
   if (saved_history_ && saved_history_->first == step) return saved_history_->second;
   const sim::LogPlace& end = director_.value().log().end();
   require_changes_until(step, job_.folder, job_.manifest, end, job_.is_served);
-  return sim::digest_of_changes(director_->log().read(), step).value_or(0);
+  return director_->changes_until(step).value_or(0);
 }
 
 void SteeredEngine::close() {

@@ -13,7 +13,7 @@
 #include "launch/serving/director.hpp"
 #include "launch/serving/log_copies.hpp"
 #include "launch/serving/outbound.hpp"
-#include "simulator/changes/edit.hpp"
+#include "simulator/changes/combined_edits.hpp"
 
 namespace spikemux::launch {
 
@@ -95,6 +95,9 @@ class SteeredEngine final : public Simulation, private Replayer {
   void agree_on_build();
   /// Gives the model the edits that the state of that step includes.
   void go_to(Step step);
+  /// Its first part: gives `edited` the latest summary's edits, if any, and returns how many needed a build.
+  std::uint64_t go_to_summary(Step step, sim::Model& edited);
+  void summarise_log();
   /// The same for a checkpoint, whose totals must fit the log.
   void go_to_saved(Step step, const ItemReader& totals);
   /// For both kinds of checkpoint.
@@ -131,10 +134,12 @@ class SteeredEngine final : public Simulation, private Replayer {
   Communicator& communicator_;
   Monitor& monitor_;
   BalancedEngine balanced_;
-  std::optional<Director> director_;  // on the first rank
   Outbound outbound_;
   LogCopies log_copies_;
   AnswerCopies answer_copies_;
+  std::optional<Director> director_;  // on the first rank
+  sim::CombinedEdits edits_;          // likewise
+  std::uint64_t launch_ = 0;          // the first rank's
 
   std::optional<sim::FoundLog> unshared_log_;
   std::optional<Interval> taken_back_;  // until welcome_back()

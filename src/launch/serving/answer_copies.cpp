@@ -15,37 +15,39 @@ std::pair<std::uint32_t, Rank> best_of_all(Communicator& communicator, std::uint
   return {static_cast<std::uint32_t>(best >> 32), static_cast<Rank>(~best)};
 }
 
-/// By one checksum, which covers all entries before it.
-bool has_place(const Path& file, const sim::LogPlace& place) try {
-  return place.entries > 0 && sim::LogReader(file, place).place().chain == place.chain;
-} catch (const ReadFailure&) {
-  return false;
-}
-
-std::optional<FoundAnswers> readable_answers(const Path& folder) try {
-  return FoundAnswers(folder);
+std::optional<FoundAnswers> readable_answers(const Path& folder, const Sealed& sealed = {}) try {
+  return FoundAnswers(folder, after_all_answers, sealed);
 } catch (const ReadFailure&) {  // Another machine may have them.
   return {};
 }
 
 }  // namespace
 
-AnswerCopies::AnswerCopies(Communicator& communicator, const Job& job, Disk& disk)
+AnswerCopies::AnswerCopies(Communicator& communicator, const Job& job, Disk& disk, DiskWatch& watch)
     : communicator_(communicator),
       job_(job),
       disk_(disk),
       is_needed_(job.is_served && !job.is_temporary && communicator.machines().count() > 1),
       may_keep_(communicator.rank() != 0 &&
                 speaks_for_machine(communicator.rank(), communicator.machines(), {})),
-      file_(job.folder / copied_answers_name) {}
+      file_(job.folder / copied_answers_name),
+      first_seal_(watch, job.folder / answers_seal_name, job.check_folder),
+      seal_(watch, job.folder / copied_answers_seal_name, job.check_folder) {}
+
+void AnswerCopies::use_seals_for(std::uint64_t launch) {
+  first_seal_.use_for(launch);
+  seal_.use_for(launch);
+}
 
 bool AnswerCopies::fetch(const AnswerFile* own, Step saved) {
   if (!is_needed_ || saved == 0) return false;
   std::optional<FoundAnswers> found;
   const bool is_open = own != nullptr && own->is_open();
-  if (communicator_.rank() == 0 && !is_open) found = readable_answers(job_.folder);
+  if (communicator_.rank() == 0 && !is_open)
+    found = readable_answers(job_.folder, sealed_answers(first_seal_, job_.folder));
   const auto reach = [&] { return found ? found->last.step : 0; };
   if (best_of_all(communicator_, is_open ? saved : reach()).first >= saved) return false;
+  if (communicator_.rank() == 0) first_seal_.remove();
   if (may_keep_) found = readable_answers(job_.folder);
   const Rank sender = best_of_all(communicator_, reach()).second;
   if (sender == 0) return false;
@@ -76,6 +78,10 @@ void AnswerCopies::update(const AnswerFile* own, bool checks_all) {
   const Rank keeper = end.entries > 0 ? choose_keeper(end) : 0;
   if (keeper == 0) return;
   const bool keeps = communicator_.rank() == keeper;
+  if (keeps && copied_.entries == 0) {
+    copied_ = seal_.find({&file_, 1}).place;
+    if (copied_.entries > 0) copy_ = seal_.reopen(file_);
+  }
   const bool is_sound =
       keeps && (checks_all ? is_known_to_hold(file_, {}, copied_) : has_place(file_, copied_));
   sim::LogPlace from = place_of(communicator_, keeper, is_sound ? copied_ : sim::LogPlace());
@@ -85,10 +91,14 @@ void AnswerCopies::update(const AnswerFile* own, bool checks_all) {
       place_of(communicator_, 0,
                own != nullptr && from.bytes <= end.bytes && has_place(first, from) ? from : sim::LogPlace());
   std::optional<sim::KnownLog> log;
-  if (own != nullptr) log.emplace(std::vector{first, job_.folder / spare_answers_name}, end, from);
+  if (own != nullptr)
+    log.emplace(std::vector{first, job_.folder / spare_answers_name}, end, from,
+                [&] { first_seal_.remove(); });
   if (keeps) copied_ = {};
   send(0, keeper, std::move(log), from.bytes, end.bytes);
-  if (keeps && is_known_to_hold(file_, from, end)) copied_ = end;
+  if (!keeps || !is_known_to_hold(file_, from, end)) return;
+  copied_ = end;
+  seal_.set({end});
 }
 
 void AnswerCopies::send(Rank sender, Rank receiver, std::optional<sim::KnownLog> log, std::uint64_t first,

@@ -9,11 +9,16 @@
 
 namespace spikemux::launch {
 
-/// Both calls are collective, and do nothing unless a script keeps its run on several machines.
+/// fetch() and update() are collective, and do nothing unless a script keeps its run on several machines.
 class AnswerCopies {
  public:
   /// It keeps the references.
-  AnswerCopies(Communicator& communicator, const Job& job, Disk& disk);
+  AnswerCopies(Communicator& communicator, const Job& job, Disk& disk, DiskWatch& watch);
+
+  /// See LogSeal::use_for().
+  void use_seals_for(std::uint64_t launch);
+  /// Of the first machine's files.
+  const LogSeal& first_seal() const { return first_seal_; }
 
   /// If the first rank's answers end before the `saved` step, it gets the copy that reaches furthest. `own`
   /// is null on other ranks, and before the first has opened its file. Returns whether it has got any.
@@ -36,7 +41,9 @@ class AnswerCopies {
   bool is_needed_;
   bool may_keep_;
   Path file_;
-  std::unique_ptr<File> copy_;  // only one that this process has written is trusted
+  LogSeal first_seal_;
+  LogSeal seal_;
+  std::unique_ptr<File> copy_;  // only what this process has written, or what is sealed, is trusted
   sim::LogPlace copied_;
 };
 

@@ -43,12 +43,15 @@ struct Reach {
   sim::LogPlace end;
   ScriptPlace last;
   sim::LogPlace events_end;
+  ScriptPlace after_events;
   bool lacks_basis = false;  // Its last questions do.
 };
 
-Reach reach_of(const Path& file, ScriptPlace script, const std::vector<Digest>& chains) {
-  Reach reach, vouched;
-  sim::LogReader reader(file);
+Reach reach_of(const Path& file, ScriptPlace script, const std::vector<Digest>& chains,
+               const Sealed& sealed) {
+  sim::LogReader reader(file, sealed.place);
+  if (reader.place().entries < sealed.place.entries) return {};
+  Reach reach{sealed.place, sealed.script, sealed.place, sealed.script}, vouched = reach;
   while (const std::optional<sim::LogEntry> entry = reader.next()) {
     const auto [answer, rest] = head_of(*entry);
     if (is_taken_back(answer.basis, chains)) return vouched;
@@ -56,7 +59,7 @@ Reach reach_of(const Path& file, ScriptPlace script, const std::vector<Digest>& 
     const ScriptPlace after{answer.place.entries, has_events ? last_step_of_packed(rest) : answer.place.step};
     if (answer.place.step != reach.last.step || !has_reached(script, after)) break;
     reach = {reader.place(), after, has_events ? reader.place() : reach.events_end,
-             reach.lacks_basis || !answer.is_of_advance()};
+             has_events ? after : reach.after_events, reach.lacks_basis || !answer.is_of_advance()};
     if (has_events || answer.basis.entries > 0) {
       reach.lacks_basis = false;
       vouched = reach;
@@ -88,13 +91,14 @@ sim::LogEntry Answer::entry() const {
   return entry;
 }
 
-FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script) {
-  const std::vector<Digest> chains = chains_in(folder);
+FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script, const Sealed& sealed) {
+  // The launch that has sealed them takes no change back.
+  const std::vector<Digest> chains = sealed.place.entries > 0 ? std::vector<Digest>() : chains_in(folder);
   std::exception_ptr failure;
   for (const char* name : answers_names) {
     Reach reach;
     try {
-      reach = reach_of(folder / name, script, chains);
+      reach = reach_of(folder / name, script, chains, sealed);
     } catch (const ReadFailure&) {
       failure = std::current_exception();
     }
@@ -103,11 +107,16 @@ FoundAnswers::FoundAnswers(const Path& folder, ScriptPlace script) {
     const bool is_better = std::pair(reach.last.step, entries) > std::pair(last.step, log.end.entries);
     log.files.insert(is_better ? log.files.begin() : log.files.end(), folder / name);
     if (!is_better) continue;
-    std::tie(log.end, last, events_end) = std::tie(reach.end, reach.last, reach.events_end);
+    std::tie(log.end, last, events_end, after_events) =
+        std::tie(reach.end, reach.last, reach.events_end, reach.after_events);
     const std::uint64_t known = std::min<std::uint64_t>(last.entries, chains.size());
     missing_basis = reach.lacks_basis && known > 0 ? AnswerBasis{known, chains[known - 1]} : AnswerBasis();
   }
   if (failure && log.end.entries == 0) std::rethrow_exception(failure);
+}
+
+Sealed sealed_answers(const LogSeal& seal, const Path& folder) {
+  return seal.find(std::array{folder / answers_name, folder / spare_answers_name});
 }
 
 void remove_answer_drafts(Disk& disk, const Path& folder) {
@@ -120,14 +129,18 @@ void remove_answer_drafts(Disk& disk, const Path& folder) {
 void AnswerFile::cut_at(ScriptPlace script) {
   if (file_ && has_reached(script, last_)) return;
   file_.reset();
-  FoundAnswers found(folder_, script);
+  const Sealed sealed = sealed_answers(seal_, folder_);
+  const bool has_sealed_ones = has_reached(script, sealed.script);
+  if (!has_sealed_ones) seal_.remove();
+  FoundAnswers found(folder_, script, has_sealed_ones ? sealed : Sealed());
   if (found.log.end.entries == 0) found.log.end.begin(model_);
   remove_answer_drafts(disk_, folder_);
-  ChangeFile file(disk_, found.log, {folder_ / answers_name, folder_ / spare_answers_name});
+  ChangeFile file(disk_, seal_, found.log, {folder_ / answers_name, folder_ / spare_answers_name});
   file.renew(ChangeFile::Room::for_two);
   file_.emplace(std::move(file));
   last_ = found.last;
-  events_end_ = found.events_end;
+  events_ = {found.events_end, found.after_events};
+  seal_.set(events_);
   if (found.missing_basis.entries > 0)
     add({.place = last_, .verb = Verb::idle, .basis = found.missing_basis});
 }
@@ -135,11 +148,13 @@ void AnswerFile::cut_at(ScriptPlace script) {
 void AnswerFile::add(const Answer& answer) {
   file_.value().append(answer.entry());
   last_ = {answer.place.entries, answer.step()};
-  if (answer.kind == Reply::events) events_end_ = file_->end();
+  if (answer.kind == Reply::events) events_ = {file_->end(), last_};
 }
 
-void AnswerFile::secure(bool checks_all) {
-  if (file_) file_->secure(checks_all);
+void AnswerFile::secure(bool checks_all, const sim::LogPlace& log) {
+  if (!file_) return;
+  file_->secure(checks_all);
+  seal_.set(events_, log.bytes);
 }
 
 }  // namespace spikemux::launch

@@ -40,7 +40,9 @@ inline constexpr ScriptPlace after_all_answers{UINT64_MAX, max_step};
 /// off or damaged, lacks events, or rests on other changes than the folder's log has.
 struct FoundAnswers {
   /// It leaves out those that the `script` has not got. Throws ReadFailure only if no file has any.
-  explicit FoundAnswers(const Path& folder, ScriptPlace script = after_all_answers);
+  /// It checks only what follows the `sealed` part, which the script must have got.
+  explicit FoundAnswers(const Path& folder, ScriptPlace script = after_all_answers,
+                        const Sealed& sealed = {});
 
   sim::KnownLog read() const { return {log.files, log.end}; }
 
@@ -49,39 +51,44 @@ struct FoundAnswers {
   /// After the last events. Later answers belong to changes that a later job may take back, so no copy has
   /// them.
   sim::LogPlace events_end;
+  ScriptPlace after_events;
   /// For those later answers, if release 0.10.0 has stored them without one.
   AnswerBasis missing_basis;
 };
+
+/// Of the first machine's two files.
+Sealed sealed_answers(const LogSeal& seal, const Path& folder);
 
 /// Those that a killed process has left.
 void remove_answer_drafts(Disk& disk, const Path& folder);
 
 class AnswerFile {
  public:
-  /// It keeps the reference, and writes nothing before cut_at().
-  AnswerFile(Disk& disk, Path folder, Digest model)
-      : disk_(disk), folder_(std::move(folder)), model_(model) {}
+  /// It keeps the references, and writes nothing before cut_at().
+  AnswerFile(Disk& disk, const LogSeal& seal, Path folder, Digest model)
+      : disk_(disk), seal_(seal), folder_(std::move(folder)), model_(model) {}
 
   /// Before the first answer of an epoch. Drops those that the script has not got, since they will come
   /// again.
   void cut_at(ScriptPlace script);
   void add(const Answer& answer);
-  /// See ChangeFile::secure().
-  void secure(bool checks_all);
+  /// See ChangeFile::secure(). The `log` of changes ends there.
+  void secure(bool checks_all, const sim::LogPlace& log);
 
   bool is_open() const { return file_.has_value(); }
   /// Up to which it has the events.
   Step step() const { return last_.step; }
   /// See FoundAnswers.
-  const sim::LogPlace& events_end() const { return events_end_; }
+  const sim::LogPlace& events_end() const { return events_.place; }
 
  private:
   Disk& disk_;
+  const LogSeal& seal_;
   Path folder_;
   Digest model_;
   std::optional<ChangeFile> file_;
   ScriptPlace last_;
-  sim::LogPlace events_end_;
+  Sealed events_;  // up to the last
 };
 
 }  // namespace spikemux::launch

@@ -15,14 +15,17 @@ std::vector<Path> logs_in(const Path& copy) { return {copy / sim::change_log_nam
 
 }  // namespace
 
-Director::Director(const Job& job, Disk& disk, const sim::FoundLog& log)
+Director::Director(const Job& job, Disk& disk, const sim::FoundLog& log, const LogSeal& seal,
+                   const LogSeal& answers_seal)
     : folder_(job.folder),
-      file_(disk, log, logs_in(model_folder(job.folder))),
+      seal_(seal),
+      file_(disk, seal, log, logs_in(model_folder(job.folder))),
+      summaries_(disk, job.folder),
       slice_steps_(job.manifest.slice_steps),
       first_goal_(job.model.last_step) {
   if (job.is_served) {
     client_.emplace();
-    if (!job.is_temporary) answers_.emplace(disk, folder_, job.manifest.model);
+    if (!job.is_temporary) answers_.emplace(disk, answers_seal, folder_, job.manifest.model);
   } else if (first_goal_ < file_.end().last_step) {
     throw InputError(fmt::format(
         "a script has changed this run on its way to {0:.10g} ms, so --duration must be at least {0:.10g}",
@@ -46,6 +49,7 @@ void Director::connect(std::optional<ScriptPlace> returns) {
 
 void Director::open_log() {
   file_.renew();
+  seal_.set({file_.end()});
   if (client_ && file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
 }
 
@@ -76,9 +80,22 @@ Step Director::events_after() {
   return answers_->step();
 }
 
-void Director::rewind() {
-  changes_ = replay_.emplace(file_.read()).place().chain;
+void Director::rewind(const std::optional<LogShortcut>& to) {
+  replay_.emplace(file_.read(to ? to->place : sim::LogPlace()));
+  changes_ = to ? to->changes : replay_->place().chain;
   has_released_ = false;
+}
+
+std::optional<LogShortcut> Director::shortcut_for(Step step) const {
+  if (has_released_) return {};
+  return LogShortcut{last_advance_.first, changes_, last_advance_.second, step};
+}
+
+std::optional<Digest> Director::changes_until(Step step) const {
+  const std::optional<LogShortcut> shortcut = summaries_.find(file_, step);
+  sim::KnownLog log = file_.read(shortcut ? shortcut->place : sim::LogPlace());
+  const Digest before = shortcut ? shortcut->changes : log.place().chain;
+  return sim::digest_of_changes(std::move(log), step, before);
 }
 
 void Director::release() {
@@ -101,7 +118,9 @@ Order Director::next(bool stops) {
           "changes are not known; run the script again");
     }
   }
+  const sim::LogPlace before = replay_ ? replay_->place() : sim::LogPlace();
   if (std::optional<sim::LogEntry> entry = replay_ ? replay_->next() : std::nullopt) {
+    last_advance_ = {before, replay_.value().place()};
     if (entry->kind != sim::EntryKind::advance) changes_ = replay_.value().place().chain;
     has_released_ = replay_.value().place().goal.is_release();
     return {static_cast<Verb>(entry->kind), has_released_ ? max_step : events_after(), 0,
@@ -139,7 +158,9 @@ Order Director::take(Order order) {
     return {};
   }
   sim::LogEntry entry = advance_to(last).entry();
+  const sim::LogPlace before = file_.end();
   file_.append(entry);
+  last_advance_ = {before, file_.end()};
   order.body = std::move(entry.body);
   return order;
 }
@@ -172,7 +193,8 @@ void Director::send(Reply kind, ByteView body) {
 
 void Director::secure(bool checks_all) {
   file_.secure(checks_all);
-  if (answers_) answers_->secure(checks_all);
+  seal_.set({file_.end()});
+  if (answers_) answers_->secure(checks_all, file_.end());
 }
 
 bool Director::refuse(const std::string& why) {

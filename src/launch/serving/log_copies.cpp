@@ -3,29 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "launch/folder/files/model_copy.hpp"
+#include "launch/folder/files/own_names.hpp"
 #include "launch/folder/files/parting_edit.hpp"
 #include "launch/folder/guards/guarded_disk.hpp"
 #include "launch/serving/outbound.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/open_files.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
-
-void write_and_sync(const Path& path, std::uint64_t at, ByteView bytes) {
-  const Descriptor file = open_or_create(path);
-  for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t size = pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(at + done));
-    if (size < 0) throw DiskError(fmt::format("cannot write {}: {}", path.string(), errno_text()));
-    done += size;
-  }
-  if (fsync(file.get()) != 0) throw DiskError(fmt::format("cannot sync {}: {}", path.string(), errno_text()));
-}
 
 std::optional<std::uint64_t> known_inode(const Path& file) try {
   return Inode(file).number;
@@ -42,24 +31,29 @@ LogCopies::LogCopies(Communicator& communicator, const Path& folder,
       disk_(disk_watch.watch(make_guarded_disk(folder, check_folder))),
       keeps_(speaks_for_machine(communicator.rank(), communicator.machines(), {})),
       folder_(folder),
-      file_(model_folder(folder) / sim::change_log_name) {}
+      file_(model_folder(folder) / sim::change_log_name),
+      seal_(disk_watch, folder / log_seal_name, check_folder) {}
 
 std::uint64_t LogCopies::highest(std::uint64_t own) {
   return all_reduce(communicator_, Channel::main, {own}, Reduction::max)[0];
 }
 
-sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_use) {
+sim::FoundLog LogCopies::settle(const Job& job, std::uint64_t launch, bool script_returns, bool is_in_use) {
   const Manifest& manifest = job.manifest;
   const Rank rank = communicator_.rank();
   copied_ = {};
   fetched_.reset();
+  seal_.use_for(launch);
   sim::FoundLog own;
+  sim::LogPlace sealed;
+  const auto on_loss = [&] { seal_.remove(); };
   StoredSteps stored;
   if (keeps_) {
     forget_missing_names(file_.parent_path());
     remove_log_drafts(*disk_, file_.parent_path());
     inode_at_start_ = known_inode(file_);
-    own = sim::FoundLog(file_.parent_path());
+    sealed = seal_.find({&file_, 1}).place;
+    own = sim::FoundLog(file_.parent_path(), sealed);
     stored = stored_steps(*disk_, folder_);
   }
   const Step own_reach = std::max(stored.saved, stored.recorded);
@@ -73,7 +67,8 @@ sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_
   const bool is_whole = own.end.entries > 0 && own.end.goal.passed >= own_reach;
   const bool newest_rules = script_returns && highest(!has_missed_epoch && is_whole ? 1 : 0) != 0;
   if (has_missed_epoch && own_reach <= last && (newest_rules || last < std::min(most[0], most[1])))
-    own.end = after_simulate_to(newest_rules ? own_reach : last, own);
+    own.end = after_simulate_to(newest_rules ? own_reach : last, own, sealed, on_loss);
+  if (own.end.bytes < found_bytes) seal_.remove();
   const std::uint64_t longest = highest(own.end.bytes);
   own.require_no_more_than(longest);
   const auto source = static_cast<Rank>(~highest(own.end.bytes == longest ? ~std::uint64_t{rank} : 0));
@@ -89,8 +84,8 @@ sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_
   if (!job.is_served) fetch_parting_edit(end.last_step);
   if (source != 0) {
     if (rank == 0) fetched_.emplace(*disk_, own.files.front());
-    pass_on(rank == source ? std::optional(sim::KnownLog(own.files, end)) : std::nullopt, 0, end.bytes,
-            [&](std::uint64_t, ByteView bytes) {
+    pass_on(rank == source ? std::optional(sim::KnownLog(own.files, end, {}, on_loss)) : std::nullopt, 0,
+            end.bytes, [&](std::uint64_t, ByteView bytes) {
               if (fetched_) fetched_->write(bytes);
             });
   }
@@ -100,7 +95,7 @@ sim::FoundLog LogCopies::settle(const Job& job, bool script_returns, bool is_in_
   } else if (fetched_) {
     own.files = {fetched_->path()};
   } else if (rank == 0 && script_returns && end.bytes < found_bytes) {
-    ChangeFile(*disk_, own, own.files).renew();
+    ChangeFile(*disk_, seal_, own, own.files).renew();
   }
   if (end.entries == 0) end.begin(manifest.model);
   own.end = end;
@@ -127,16 +122,18 @@ void LogCopies::note_lost_parting_edit(const ChangeFile* log, const sim::LogPlac
 // An entry's checksum covers all before it, so a log is the beginning of one that has its last checksum.
 void LogCopies::refuse_parted_logs(Rank source, const sim::FoundLog& own) {
   Bytes last;
-  if (own.end.entries > 0) ByteWriter(last).put(own.end.chain);
+  if (ByteWriter out(last); own.end.entries > 0) own.end.put(out);
   const Bytes all = broadcast(communicator_, std::move(last));
-  std::set<Digest> unseen;
-  if (communicator_.rank() == source) {
-    for (ByteReader reader(all); !reader.rest().empty();) unseen.insert(reader.get<Digest>());
-    unseen.erase(own.end.chain);
-    for (sim::KnownLog log(own.files, own.end); !unseen.empty() && log.next();)
-      unseen.erase(log.place().chain);
+  bool are_parted = false;
+  for (ByteReader in(all); communicator_.rank() == source && !in.empty();) {
+    const sim::LogPlace place = sim::LogPlace::get(in);
+    // A failed read is no difference, so it is not has_place().
+    const auto has_it = [&](const Path& file) {
+      return sim::LogReader(file, place).place().chain == place.chain;
+    };
+    are_parted |= place.chain != own.end.chain && std::ranges::none_of(own.files, has_it);
   }
-  if (highest(unseen.size()) == 0) return;
+  if (highest(are_parted ? 1 : 0) == 0) return;
   throw InputError(fmt::format(
       "{} differs between the machines, since the run has gone on in two ways; keep one: move the whole run "
       "folder away on the machines that have the other",
@@ -152,10 +149,16 @@ void LogCopies::pass_on(std::optional<sim::KnownLog> log, std::uint64_t first, s
   }
 }
 
-LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) const {
+LogCopies::Lack LogCopies::own_lack(const sim::LogPlace& end, bool checks_all) {
   if (!keeps_ || communicator_.rank() == 0) return nothing;
   forget_missing_names(file_.parent_path());
   if (copied_.bytes == 0) {
+    // What follows the seal may be in memory only. One that shares the folder has sealed all.
+    if (const sim::LogPlace sealed = seal_.find({&file_, 1}).place;
+        sealed.entries > 0 && sealed.bytes <= end.bytes) {
+      copied_ = sealed;
+      return sealed.chain == end.chain ? nothing : new_entries;
+    }
     // As in ChangeFile::renew(), only a file of this epoch is trusted. One that shares the folder has made
     // it.
     const std::optional<std::uint64_t> inode = known_inode(file_);
@@ -207,21 +210,33 @@ sim::LogPlace LogCopies::update(const ChangeFile* log, bool checks_all) {
   fetched_.reset();
   if (communicator_.machines().count() == 1) return end;
   if (end.goal.is_release() && !copied_.goal.is_release()) note_lost_parting_edit(log, end);
+  const bool have_copied_alike = copied_.bytes > 0;
   const Lack lack = disk_watch_.during("read", file_, [&] { return own_lack(end, checks_all); });
-  const std::uint64_t worst = highest(lack);
-  const sim::LogPlace from = worst == everything ? sim::LogPlace() : worst == new_entries ? copied_ : end;
+  const sim::LogPlace from = first_lacked(lack, end, have_copied_alike);
   std::optional<LogDraft> draft;
   if (lack == everything) draft.emplace(*disk_, file_);
+  const std::unique_ptr<File> copy = lack == new_entries ? seal_.reopen(file_) : nullptr;
   const auto take = [&](std::uint64_t at, ByteView bytes) {
     if (draft) draft->write(bytes);
     if (lack != new_entries || at + bytes.size() <= copied_.bytes) return;
     const std::uint64_t first = std::max(at, copied_.bytes);
-    disk_watch_.during("write", file_, [&] { write_and_sync(file_, first, bytes.subspan(first - at)); });
+    copy->write(first, bytes.subspan(first - at));
   };
   pass_on(log != nullptr ? std::optional(log->read(from)) : std::nullopt, from.bytes, end.bytes, take);
   if (draft) install(*draft);
+  if (copy) copy->sync();
+  if (lack != nothing) seal_.set({end});
   copied_ = end;
   return end;
+}
+
+sim::LogPlace LogCopies::first_lacked(Lack lack, const sim::LogPlace& end, bool have_copied_alike) {
+  const std::uint64_t worst = highest(lack);
+  if (worst != new_entries) return worst == nothing ? end : sim::LogPlace();
+  if (have_copied_alike) return copied_;
+  const std::uint64_t least = ~highest(lack == new_entries ? ~copied_.bytes : 0);
+  const bool is_last = lack == new_entries && copied_.bytes == least;
+  return place_of(communicator_, static_cast<Rank>(highest(is_last ? communicator_.rank() : 0)), copied_);
 }
 
 }  // namespace spikemux::launch

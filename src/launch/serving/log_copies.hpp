@@ -23,7 +23,9 @@ class LogCopies {
   /// A script that goes on in a later job takes back all that follows its last Simulate. So the copy of a
   /// machine that has missed such a job counts only up to there. If the script returns, it can repeat
   /// any change, so such a copy counts only as far as that machine's own saved steps.
-  sim::FoundLog settle(const Job& job, bool script_returns, bool is_in_use);
+  ///
+  /// It trusts the seals of that `launch`, if it is not 0.
+  sim::FoundLog settle(const Job& job, std::uint64_t launch, bool script_returns, bool is_in_use);
   /// The last step that any machine had saved or recorded at settle().
   Step reached() const { return reached_; }
   Step saved() const { return saved_; }
@@ -35,6 +37,7 @@ class LogCopies {
 
   bool keeps_one() const { return keeps_; }
   Disk& disk() { return *disk_; }
+  LogSeal& seal() { return seal_; }
 
  private:
   enum Lack : std::uint64_t { nothing, new_entries, everything };
@@ -49,7 +52,9 @@ class LogCopies {
                const std::function<void(std::uint64_t, ByteView)>& take);
   /// A former first machine also has a spare, which goes if it has entries that the new copy lacks.
   void install(LogDraft& draft);
-  Lack own_lack(const sim::LogPlace& end, bool checks_all) const;
+  Lack own_lack(const sim::LogPlace& end, bool checks_all);
+  /// Collective. The earliest place after which any machine lacks entries.
+  sim::LogPlace first_lacked(Lack lack, const sim::LogPlace& end, bool have_copied_alike);
 
   Communicator& communicator_;
   DiskWatch& disk_watch_;
@@ -57,6 +62,7 @@ class LogCopies {
   bool keeps_;
   Path folder_;
   Path file_;
+  LogSeal seal_;
   std::optional<LogDraft> fetched_;
   Step reached_ = 0;
   Step saved_ = 0;

@@ -17,8 +17,7 @@ std::uint64_t largest_size_of(const Path& file) try {
 }
 
 template <class Reader>
-std::optional<Digest> digest_from(Reader& reader, Step step) {
-  Digest digest = reader.place().chain;
+std::optional<Digest> digest_from(Reader& reader, Step step, Digest digest) {
   while (reader.place().goal.passed < step) {
     const std::optional<LogEntry> entry = reader.next();
     if (!entry) return {};
@@ -51,6 +50,17 @@ Bytes LogPlace::add(const LogEntry& entry) {
   if (entry.kind == EntryKind::advance && entry.body.size() == sizeof goal) goal = Advance::from(entry.body);
   if (!goal.is_release()) last_step = goal.last;
   return stored;
+}
+
+void LogPlace::put(ByteWriter& out) const {
+  for (const std::uint64_t each : {model, entries, bytes, chain}) out.put(each);
+  out.put(goal);
+  out.put(last_step);
+}
+
+LogPlace LogPlace::get(ByteReader& in) {
+  const auto word = [&] { return in.get<std::uint64_t>(); };
+  return {word(), word(), word(), word(), in.get<Advance>(), in.get<Step>()};
 }
 
 LogReader::LogReader(const Path& file, const LogPlace& from)
@@ -97,8 +107,9 @@ std::optional<LogEntry> LogReader::next() {
   return {};
 }
 
-KnownLog::KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from)
-    : files_(std::move(files)), end_(end), place_(from) {
+KnownLog::KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from,
+                   std::function<void()> on_loss)
+    : files_(std::move(files)), end_(end), place_(from), on_loss_(std::move(on_loss)) {
   if (from.bytes == 0) head_ = place_.begin(end.model);
 }
 
@@ -119,6 +130,7 @@ std::optional<LogEntry> KnownLog::next() {
     reader_.reset();
     std::rotate(files_.begin(), files_.begin() + 1, files_.end());
   }
+  if (on_loss_) on_loss_();
   if (failure) std::rethrow_exception(failure);
   throw Fault(files_.front().string() + " was damaged while the run went on");
 }
@@ -142,20 +154,23 @@ LogPlace end_of_log(const Path& file, const LogPlace& from) {
 
 std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step) {
   LogReader reader(file);
-  return digest_from(reader, step);
+  return digest_from(reader, step, reader.place().chain);
 }
 
-std::optional<Digest> digest_of_changes(KnownLog log, Step step) { return digest_from(log, step); }
+std::optional<Digest> digest_of_changes(KnownLog log, Step step, Digest before) {
+  return digest_from(log, step, before);
+}
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy) {
   return copy / change_log_name += ".spare";
 }
 
-FoundLog::FoundLog(const Path& copy) {
+FoundLog::FoundLog(const Path& copy, const LogPlace& sealed) {
   for (const Path& file : {copy / change_log_name, spare_log_in(copy)}) {
     LogPlace own;
     try {
-      own = end_of_log(file);
+      own = end_of_log(file, sealed);
+      if (own.entries < sealed.entries) own = end_of_log(file);
     } catch (const ReadFailure& failure) {
       if (const std::uint64_t size = largest_size_of(file); size > unread_size_)
         std::tie(unread_size_, failure_) = std::pair(size, failure.what());

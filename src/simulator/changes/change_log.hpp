@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/reading.hpp"
@@ -42,6 +43,9 @@ struct LogPlace {
   Bytes begin(Digest its_model);
   Bytes add(const LogEntry& entry);
 
+  void put(ByteWriter& out) const;
+  static LogPlace get(ByteReader& in);
+
   Digest model = 0;
   std::uint64_t entries = 0;
   std::uint64_t bytes = 0;
@@ -72,7 +76,9 @@ class LogReader {
 /// none does.
 class KnownLog {
  public:
-  KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from = {});
+  /// It calls `on_loss` before it throws.
+  KnownLog(std::vector<Path> files, const LogPlace& end, const LogPlace& from = {},
+           std::function<void()> on_loss = {});
 
   std::optional<LogEntry> next();
   /// In place of next(): some more of what a copy of the log holds. Empty at the end.
@@ -85,19 +91,22 @@ class KnownLog {
   LogPlace place_;
   Bytes head_;  // until it is given out
   std::optional<LogReader> reader_;
+  std::function<void()> on_loss_;
 };
 
 LogPlace end_of_log(const Path& file, const LogPlace& from = {});
 /// Of the changes that the state saved after `step` includes, with their times. Empty if the log ends before.
 std::optional<Digest> digest_of_changes(const std::filesystem::path& file, Step step);
-std::optional<Digest> digest_of_changes(KnownLog log, Step step);
+/// `before` is that of the entries that the `log` has passed.
+std::optional<Digest> digest_of_changes(KnownLog log, Step step, Digest before);
 
 std::filesystem::path spare_log_in(const std::filesystem::path& copy);
 
 /// The log in a run's copy of its model, or its spare if more of that is intact.
 struct FoundLog {
   FoundLog() = default;
-  explicit FoundLog(const Path& copy);
+  /// In a file that has the place `sealed`, it checks only what follows.
+  explicit FoundLog(const Path& copy, const LogPlace& sealed = {});
 
   /// Throws DiskError if a file that could not be read may hold more than the `known_bytes`.
   void require_no_more_than(std::uint64_t known_bytes) const;

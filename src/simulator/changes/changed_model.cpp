@@ -62,10 +62,7 @@ void apply_values(const Table& values, toml::table& document) {
 std::deque<toml::table> apply_short_forms(const Table& edit, const std::vector<toml::table*>& stimuli) {
   std::deque<toml::table> variants;
   for_each_variant(edit, stimuli.size(), [&](std::size_t old, const toml::table& keys) {
-    toml::table& variant = variants.emplace_back(keys);
-    for (const char* key : {"model", "target", "neurons", "weight", "delay", "receptor_type"}) {
-      if (const toml::node* kept = stimuli[old]->get(key)) variant.insert(key, *kept);
-    }
+    variants.push_back(variant_of(*stimuli[old], keys));
   });
   for_each_ending(edit, stimuli.size(), [&](std::size_t at, const Table& ending) {
     stimuli[at]->insert_or_assign("stop", ending.get("stop").node());
@@ -135,15 +132,7 @@ void apply_single_weights(const Table& edit, toml::table& document) {
     const auto before = (*projections[at])["gain"]["script"];
     toml::table gain =
         before.is_table() ? *before.as_table() : toml::table{{"from", 1.0}, {"to", before.value_or(1.0)}};
-    const SetWeights merged = singles.merged_with(read_gain(Field(gain, "gain")).set, at);
-    toml::array sources, targets, weights;
-    for (std::size_t row = 0; row < merged.weights.size(); ++row) {
-      sources.push_back(merged.sources[row].first);
-      targets.push_back(merged.targets[row].first);
-      weights.push_back(merged.weights[row]);
-    }
-    gain.insert_or_assign(
-        "set", toml::array{toml::table{{"source", sources}, {"target", targets}, {"weight", weights}}});
+    gain.insert_or_assign("set", as_set(singles.merged_with(read_gain(Field(gain, "gain")).set, at)));
     projections[at]->insert_or_assign("gain", toml::table{{"script", gain}});
   }
 }

@@ -171,6 +171,8 @@ Edit::Edit(const Model& unedited, ByteView text)
 
 Edit::~Edit() = default;
 
+toml::table& Edit::sections() { return sections_->root; }
+
 // These only change which spikes are fired or recorded. A kind of section that is not listed counts as
 // harmful.
 bool Edit::leaves_learning() const {

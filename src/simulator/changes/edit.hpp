@@ -8,11 +8,10 @@
 
 #include "simulator/dynamics/groups/renewal.hpp"
 #include "simulator/model/document/model_file.hpp"
+#include "simulator/model/values/fields.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
-
-class Table;
 
 class Edit {
  public:
@@ -28,12 +27,15 @@ class Edit {
   const std::vector<std::size_t>& reweighted() const { return reweighted_; }
   /// Whether the synapses must be built anew, since they, their weights or the grid of their sums differ.
   bool needs_build() const { return rewires_ || changes_grid_ || !reweighted_.empty(); }
+  bool rewires() const { return rewires_; }
   /// Whether learned weights follow from the spikes just as before, so that a replay may pass over the edit.
   bool leaves_learning() const;
 
   /// Once, for the model that it was made for. Unless it needs a build, the projections and the addresses of
   /// the synapse types stay.
   void apply(Model& model);
+  /// As they were parsed. Only leaves_learning() still needs them.
+  toml::table& sections();
 
  private:
   struct Sections;

@@ -42,4 +42,14 @@ SetWeights SingleWeights::merged_with(const std::vector<SetWeights>& set, std::s
   return merged;
 }
 
+toml::array as_set(const SetWeights& merged) {
+  toml::array sources, targets, weights;
+  for (std::size_t row = 0; row < merged.weights.size(); ++row) {
+    sources.push_back(merged.sources[row].first);
+    targets.push_back(merged.targets[row].first);
+    weights.push_back(merged.weights[row]);
+  }
+  return toml::array{toml::table{{"source", sources}, {"target", targets}, {"weight", weights}}};
+}
+
 }  // namespace spikemux::sim

@@ -22,4 +22,7 @@ class SingleWeights {
   std::map<std::size_t, std::vector<SetWeights>> entries_;
 };
 
+/// Such an entry, as the text of a `set`.
+toml::array as_set(const SetWeights& merged);
+
 }  // namespace spikemux::sim

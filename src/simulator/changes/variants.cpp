@@ -57,4 +57,17 @@ void for_each_variant(const Table& edit, std::size_t stimuli,
   }
 }
 
+toml::table keys_of_variant(const toml::table& group, std::size_t row) {
+  toml::table keys = *group["all"].as_table();
+  take_row(Table(group, "variants").get("each").table(), row, keys);
+  return keys;
+}
+
+toml::table variant_of(const toml::table& old, toml::table keys) {
+  for (const char* key : {"model", "target", "neurons", "weight", "delay", "receptor_type"}) {
+    if (const toml::node* kept = old.get(key)) keys.insert(key, *kept);
+  }
+  return keys;
+}
+
 }  // namespace spikemux::sim

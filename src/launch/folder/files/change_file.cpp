@@ -38,11 +38,12 @@ std::optional<Digest> digest_of_changes_in(const Path& folder, Step step) {
   return sim::digest_of_changes(sim::best_log_in(model_folder(folder)), step);
 }
 
-sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log) {
+sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log, const sim::LogPlace& known,
+                                const std::function<void()>& on_loss) {
   if (log.end.entries == 0) return log.end;
-  sim::KnownLog known(log.files, log.end);
-  while (known.place().last_step < step && known.next()) continue;
-  return known.place();
+  sim::KnownLog rest(log.files, log.end, known.last_step < step ? known : sim::LogPlace(), on_loss);
+  while (rest.place().last_step < step && rest.next()) continue;
+  return rest.place();
 }
 
 sim::LogPlace after_last_simulate(const sim::FoundLog& log) {
@@ -93,16 +94,33 @@ void remove_log_drafts(Disk& disk, const Path& copy) {
   }
 }
 
-ChangeFile::ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths)
-    : disk_(disk), paths_(std::move(paths)), sources_(found.files), files_(paths_.size()), end_(found.end) {}
+ChangeFile::ChangeFile(Disk& disk, const LogSeal& seal, const sim::FoundLog& found, std::vector<Path> paths)
+    : disk_(disk),
+      seal_(seal),
+      paths_(std::move(paths)),
+      sources_(found.files),
+      files_(paths_.size()),
+      end_(found.end) {}
+
+sim::KnownLog ChangeFile::read(const sim::LogPlace& from) const {
+  return {sources_, end_, from, [&seal = seal_] { seal.remove(); }};
+}
+
+bool ChangeFile::has(const sim::LogPlace& place) const {
+  const auto has_it = [&](const Path& file) { return has_place(file, place); };
+  return place.bytes <= end_.bytes && std::ranges::any_of(sources_, has_it);
+}
 
 void ChangeFile::renew(Room room) {
+  const sim::LogPlace sealed = seal_.find(paths_).place;
+  const bool is_sealed =
+      sealed.entries > 0 && sealed.bytes <= end_.bytes && has_place(sources_.front(), sealed);
   // The worse one first, so that there are two copies before the better one is replaced.
   for (const bool is_best : {false, true}) {
     for (std::size_t nth = 0; nth < paths_.size(); ++nth) {
       if ((paths_[nth] == sources_.front()) != is_best) continue;
-      if (room == Room::for_two) disk_.remove(paths_[nth]);
-      renew(nth);
+      if (room == Room::for_two && !is_sealed) disk_.remove(paths_[nth]);
+      is_sealed ? renew_after(sealed, nth) : renew(nth);
     }
   }
   sources_ = paths_;
@@ -110,6 +128,14 @@ void ChangeFile::renew(Room room) {
 }
 
 void ChangeFile::renew(std::size_t nth) { files_[nth] = copy_log(disk_, read(), paths_[nth]); }
+
+void ChangeFile::renew_after(const sim::LogPlace& sealed, std::size_t nth) {
+  files_[nth] = seal_.reopen(paths_[nth], end_.bytes);
+  sim::KnownLog log = read(sealed);
+  for (std::uint64_t at = sealed.bytes; at < end_.bytes; at = log.place().bytes)
+    files_[nth]->write(at, log.next_bytes());
+  files_[nth]->sync();
+}
 
 void ChangeFile::append(const sim::LogEntry& entry) {
   sim::LogPlace after = end_;

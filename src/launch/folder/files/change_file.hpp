@@ -1,6 +1,7 @@
 // DIR/model/changes.log: what a script has changed in a run. A spare beside it has the same.
 #pragma once
 
+#include "launch/folder/files/log_seal.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "simulator/changes/change_log.hpp"
 #include "simulator/model/model.hpp"
@@ -18,8 +19,10 @@ void require_changes_until(Step step, const Path& folder, const Manifest& manife
 /// sim::digest_of_changes() of the run in `folder`.
 std::optional<Digest> digest_of_changes_in(const Path& folder, Step step);
 
-/// The end of the first entry that simulates up to `step`, or of the log.
-sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log);
+/// The end of the first entry that simulates up to `step`, or of the log. It need not read up to a `known`
+/// place. For `on_loss`, see sim::KnownLog.
+sim::LogPlace after_simulate_to(Step step, const sim::FoundLog& log, const sim::LogPlace& known = {},
+                                const std::function<void()>& on_loss = {});
 /// The place up to which no later job takes a log back.
 sim::LogPlace after_last_simulate(const sim::FoundLog& log);
 
@@ -63,15 +66,17 @@ class ChangeFile {
   /// better one must have all entries.
   enum class Room { for_two, for_three };
 
-  /// It keeps the reference, and writes nothing before renew(). Until then it reads what was `found`.
-  ChangeFile(Disk& disk, const sim::FoundLog& found, std::vector<Path> paths);
+  /// It keeps the references, and writes nothing before renew(). Until then it reads what was `found`.
+  ChangeFile(Disk& disk, const LogSeal& seal, const sim::FoundLog& found, std::vector<Path> paths);
 
   bool is_open() const { return files_.front() != nullptr; }
   const sim::LogPlace& end() const { return end_; }
-  sim::KnownLog read(const sim::LogPlace& from = {}) const { return {sources_, end_, from}; }
+  /// Damage that no file makes up for removes the seal, so that the next recovery looks at all entries.
+  sim::KnownLog read(const sim::LogPlace& from = {}) const;
+  bool has(const sim::LogPlace& place) const;
 
-  /// Writes both files anew, which also drops an entry that was half written. What an earlier process wrote
-  /// may be in memory only: after its failed sync, a second one would report success.
+  /// Writes both files anew but for what is sealed, which also drops an entry that was half written. What an
+  /// earlier process wrote may be in memory only: after its failed sync, a second one would report success.
   void renew(Room room = Room::for_three);
   /// It then outlives this process, but not yet the machine.
   void append(const sim::LogEntry& entry);
@@ -81,8 +86,10 @@ class ChangeFile {
 
  private:
   void renew(std::size_t nth);
+  void renew_after(const sim::LogPlace& sealed, std::size_t nth);
 
   Disk& disk_;
+  const LogSeal& seal_;
   std::vector<Path> paths_;
   std::vector<Path> sources_;
   std::vector<std::unique_ptr<File>> files_;

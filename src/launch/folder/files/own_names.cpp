@@ -123,7 +123,9 @@ bool is_own_folder(std::string_view name) {
 bool is_own_file(std::string_view name) {
   return name == "run.json" || name == spare_manifest_file({}).native() || name == "report.json" ||
          name == earlier_report_name || name == "trace.json" || std::ranges::count(answers_names, name) > 0 ||
-         is_machine_file(name) || is_numbered(name, "run.json.format", "");
+         is_machine_file(name) || is_numbered(name, "run.json.format", "") || name == answers_seal_name ||
+         name == copied_answers_seal_name || name == log_seal_name ||
+         std::ranges::count(log_summary_names, name) > 0;
 }
 
 bool is_transient_name(std::string_view name) {

@@ -15,6 +15,12 @@ inline constexpr const char* answers_name = "answers.log";
 inline constexpr const char* spare_answers_name = "answers.log.spare";
 inline constexpr const char* copied_answers_name = "answers.log.copy";
 inline constexpr std::array answers_names = {answers_name, spare_answers_name, copied_answers_name};
+inline constexpr const char* log_seal_name = "changes.seal";
+inline constexpr const char* answers_seal_name = "answers.seal";
+inline constexpr const char* copied_answers_seal_name = "answers-copy.seal";
+/// A recovery may go back to any of three checkpoints.
+inline constexpr std::array log_summary_names = {"changes.summary-0", "changes.summary-1",
+                                                 "changes.summary-2"};
 
 /// Whether `name` is a decimal number between `prefix` and `suffix`.
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix = {});

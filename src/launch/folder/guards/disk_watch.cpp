@@ -50,15 +50,11 @@ class WatchedDisk final : public Disk {
     return watch_.during(verb, path, [&] { return (*disk_.*method)(path, more...); });
   }
 
-  std::unique_ptr<File> watched(const Path& path, std::unique_ptr<File> file) {
-    return file ? std::make_unique<WatchedFile>(watch_, path, std::move(file)) : nullptr;
-  }
-
   std::unique_ptr<File> create(const Path& file) override {
-    return watched(file, call("create", &Disk::create, file));
+    return watch_.watch(file, call("create", &Disk::create, file));
   }
   std::unique_ptr<File> open(const Path& file) override {
-    return watched(file, call("open", &Disk::open, file));
+    return watch_.watch(file, call("open", &Disk::open, file));
   }
   void make_folder(const Path& folder) override { call("create", &Disk::make_folder, folder); }
   std::vector<std::string> list(const Path& folder) override { return call("list", &Disk::list, folder); }
@@ -82,6 +78,10 @@ class WatchedDisk final : public Disk {
 
 std::unique_ptr<Disk> DiskWatch::watch(std::unique_ptr<Disk> disk) {
   return std::make_unique<WatchedDisk>(*this, std::move(disk));
+}
+
+std::unique_ptr<File> DiskWatch::watch(const Path& path, std::unique_ptr<File> file) {
+  return file ? std::make_unique<WatchedFile>(*this, path, std::move(file)) : nullptr;
 }
 
 DiskWatch::Wait DiskWatch::longest_wait() const {

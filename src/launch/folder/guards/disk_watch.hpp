@@ -28,6 +28,8 @@ class DiskWatch {
   /// `disk`, with all its calls and those of its files made through during(). It must not outlive this.
   std::unique_ptr<Disk> watch(std::unique_ptr<Disk> disk);
 
+  std::unique_ptr<File> watch(const Path& path, std::unique_ptr<File> file);
+
   /// Returns what `call` does.
   template <class Function>
   auto during(const char* verb, const Path& path, const Function& call) {
