@@ -2,6 +2,7 @@
 
 #include "simulator/equations/columns.hpp"
 #include "simulator/equations/neuron_equations.hpp"
+#include "spikemux/prefetch.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/groups/defined_subgroup.cpp"
@@ -40,6 +41,7 @@ class DefinedUpdate {
       const double step = input_.rows[row].step;
       if (reads(Own::step_number)) columns_.fill(equations_.slot_of(Own::step_number), step);
       for (std::size_t port = 0; port < input_.ports.size(); ++port) take_port(port, row);
+      prefetch_next_column(row);
       run_columns(program_, columns_[0], size_);
       keep_results(step);
     }
@@ -75,6 +77,13 @@ class DefinedUpdate {
     }
     for (std::size_t lane = 0; reads(Own::neuron_number) && lane < padded(size_); ++lane)
       column_of(Own::neuron_number)[lane] = output_.neurons[first_ + std::min(lane, size_ - 1)];
+  }
+
+  /// A part with each step. After the last column, the next subgroup's numbers follow.
+  void prefetch_next_column(std::size_t row) const {
+    const std::size_t lines = subgroup_.lines * column_lanes / max_doubles, rows = input_.rows.size();
+    const double* next = subgroup_.blocks() + subgroup_.offset_of(padded(first_ + size_));
+    for (std::size_t line = row; line < lines; line += rows) prefetch(next + line * max_doubles);
   }
 
   void take_port(std::size_t number, std::size_t row) const {
