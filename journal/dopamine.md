@@ -48,7 +48,47 @@ The concentration is extrapolated from before the spike, since later rewards may
 With 1.5 million synapses on one core of a busy machine, a second took 1.12, 1.14 and 1.13 s, against 0.82, 0.99 and 1.04 s in 0.10.0. With 100 synapses, 2,000 calls took 1.6 s in both.
 The script of 2586 gives a mean change of +6.64e-5, as NEST does.
 
+Finding those synapses took a look at every target, and each pairing took nine exponentials. Now they come from the look-up's list of overtaken synapses, and all but one of the exponentials from a table of the slice.
+That took the pairings from about 13% of the run to 3%, with the same bits. The table has the processor's milliseconds for a whole script of 1.5 million synapses and 2 s at 23 Hz, with three new seeds. The three ran side by side on one core, so that they met the same load.
+
+| 0.10.0, without the pairings | 0.11.0 | Now |
+| ---: | ---: | ---: |
+| 2,791 | 3,510 | 3,029 |
+| 2,860 | 3,336 | 3,002 |
+| 2,407 | 2,978 | 2,581 |
+
+About half of the remaining 5 to 9% is the reading of the vitals, which 0.10.0 did not do in this run.
+
 A script is refused where NEST's visits show in another way: see bugs [1703](bugs/1703-a-new-tau-plus-of-dopamine-acted-on-the-past.md) and [1704](bugs/1704-dopamine-weights-beyond-their-bounds.md).
+
+## What NEST's own weights would take
+
+[A stand-alone probe](../bench/lost_designs/nests-dopamine-by-the-event.patch) models one synapse. At a source's spike, it goes to the end of that slice and back again, as NEST does, and it pays for no other visit.
+Each row has 120 random scripts, or 60 if it names the delays. A cell has those that differ from NEST 3.11 by over 1e-7, and the largest difference.
+
+| Target | `deliver_interval` | Median change | spikemux | Knowing the whole slice | And forgetting spikes |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 5 to 30 Hz | 1 | 0.7 | 86 (0.0001) | 0 | 0 |
+| | 7 | 0.7 | 34 (0.00004) | 0 | 0 |
+| | 100 | 0.7 | 4 (0.00002) | 0 | 0 |
+| The same, with near bounds | 1 | 0.1 | 30 (0.0007) | 0 | 0 |
+| | 7 | 0.1 | 3 (0.0002) | 0 | 0 |
+| | 100 | 0.1 | 1 (0.00002) | 0 | 0 |
+| 60 to 170 Hz | 1 | 3 to 4.5 | 90 (0.0004) | 0 | 0 |
+| With equal delays | 7 | 4.4 | 22 (1) | 5 (1) | 0 |
+| | 100 | 4.4 | 3 (0.07) | 1 (0.07) | 0 |
+| With mixed delays | 7 | 2.9 | 21 (1) | 3 (1) | 4 (0.4) |
+| | 100 | 2.9 | 4 (0.5) | 2 (0.5) | 2 (1) |
+
+So the whole slice mends [2800](bugs/2800-a-reward-within-a-sources-slice.md), and no rule of one synapse was found for [2801](bugs/2801-a-pairing-that-nest-forgets.md). None of these ways to know the slice was built:
+
+| Way | What stands against it |
+| --- | --- |
+| End exchanges and catch-ups only with slices | A run may still end within one, and a weight sampler may cut it. A resume would then differ from a run that never stopped. |
+| Read the coming rewards from the transmitter's pending input | A replay has no such input, so a checkpoint must hold them. Exchanges must be aligned all the same, and it shows none of the target's spikes. |
+| Count rewards when their sources fire | Each process, replay and reader would need the transmitter's connections, also after a rewiring. It shows none of the target's spikes either. |
+| Correct the weight at the synapse's next event | That needs one more value in each synapse, and comes too late for the delivered weight. |
+| Hold the spikes of an unfinished slice, also in a checkpoint | This is the whole cure for 2800. It changes the format, the brief checkpoints, the replay and the reference. |
 
 ## What is left
 

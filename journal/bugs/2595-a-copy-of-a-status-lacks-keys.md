@@ -10,4 +10,8 @@
 `Ca` needs each neuron's `tau_Ca` in the spike summaries. `post_trace` is the trace that the last of a neuron's synapses asked for, so each whole status would need a pass over all its incoming rows, and NEST's order of delivery.
 `archiver_length` needs NEST's count of reads for each past spike.
 
+That count is the one on which [2801](2801-a-pairing-that-nest-forgets.md) founders. The length was last changed at the neuron's last spike, so it also depends on where each source stood then, which nothing keeps.
+
+One more refusal was weighed, and not built: of a copy, only if the script's code names such a key. It would end scripts that are right today, such as one that saves a status without its read-only keys, and would miss a key that comes from a file.
+
 **Test.** An expected failure in `test_nest_status.py`: `a_copy_of_a_status_has_the_keys_of_state`.

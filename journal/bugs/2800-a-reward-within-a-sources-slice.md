@@ -6,7 +6,10 @@
 
 **Cause.** After its visit, NEST takes a synapse back to the spike with the concentration of the slice's end, as if all of that slice's rewards had come before. It clips the weight on that way.
 
-**What was tried.** The pairings of 2586 use the concentration as it was before the spike, which is exact without such a reward. To use later rewards, a delivery must wait for its slice's end. Exchanges, catch-ups, weight samples and a run's last step all cut slices today,
-so the result would depend on those cuts. A correction at the synapse's next event needs a second value in each synapse, and comes too late for the delivered weight. Neither was built. Holding the spikes of an unfinished slice, also in a checkpoint, would mend it.
+**Its size.** Of 360 random scripts with the default `deliver_interval`, 206 differed from NEST by over 1e-7, and none by over 0.0007. The weights had changed by 0.1 to 4.5. [The table](../dopamine.md#what-nests-own-weights-would-take) has all cases.
+
+**What was tried.** The pairings of 2586 use the concentration as it was before the spike, which is exact without such a reward.
+[A model of one synapse](../dopamine.md#what-nests-own-weights-would-take) that knows the rest of the source's slice has NEST's weights to 1e-12 in all 360, also on the bounds, and still pays by the event.
+It was not built into the program, since no delivery there can count on knowing the rest of its slice. That page lists the ways to get it, and what each would break.
 
 **Test.** An expected failure in `test_nest_dopamine.py`: `a_reward_just_after_a_sources_spike_gives_nests_weight`.
