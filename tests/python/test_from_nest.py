@@ -392,6 +392,12 @@ def test_adapting_neurons_give_the_spikes_that_nest_gives(tmp_path):
     assert own_spikes(model, tmp_path / "run") == expected
 
 
+def test_an_aeif_neuron_that_would_fire_without_end_is_refused():
+    nest.Create("aeif_cond_exp", params={"Delta_T": 0.0, "V_reset": -50.0})
+    with pytest.raises(spikemux.UnsupportedError, match="a V_reset that is not below V_th"):
+        spikemux.from_nest(duration_ms=1)
+
+
 def test_conductances_and_infinite_thresholds_give_the_spikes_that_nest_gives(tmp_path):
     neurons = nest.Create("iaf_cond_exp", 20, {"I_e": nest.random.uniform(300, 500), "E_in": -80.0})
     neurons[0].V_th = np.inf

@@ -7,6 +7,7 @@ from typing import Any
 from ..errors import UnsupportedError
 from ..model import Table
 from ..nest_rules.nodes import PORT_LIST, node_rules, shares_train, unusable_lists
+from ..nest_rules.resets import endless_reset
 from ..nest_rules.sections import multimeter_keys, neuron_params, require_on_grid, stimulus_keys, window
 from .refusals import Refusals
 
@@ -71,6 +72,8 @@ def _add_node(nodes: Nodes, node: int, model: str, status: Table, step_ms: float
         if PORT_LIST in status:
             nodes.with_ports.append(node)
         if status.get("after_spike_currents") and (obstacle := unusable_lists(status)):
+            raise UnsupportedError(obstacle)
+        if obstacle := endless_reset(model, status.get):
             raise UnsupportedError(obstacle)
     elif role == "generator":
         if status.get("precise_times"):
