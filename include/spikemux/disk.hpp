@@ -42,6 +42,9 @@ class File {
   virtual void write(std::uint64_t offset, ByteView bytes) = 0;
   /// Lets the disk begin on what was written, so that sync() has less to wait for. Never fails.
   virtual void begin_sync() {}
+  /// Lets later writes of whole pages go straight to the disk, if it can. They must come one at a time, and
+  /// from memory that is aligned to pages too. Never fails.
+  virtual void bypass_cache() {}
   /// Lets the next read come from the disk itself, if it can. Never fails.
   virtual void drop_from_cache() {}
   /// Makes the content durable. The file's name needs Disk::sync_folder.

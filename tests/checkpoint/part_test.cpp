@@ -1,9 +1,11 @@
 #include "checkpoint/files/part.hpp"
 
 #include <gtest/gtest.h>
+#include <deque>
 
 #include "checkpoint/scratch.hpp"
 #include "checkpoint/watched_disk.hpp"
+#include "spikemux/large_array.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux::test {
@@ -71,6 +73,33 @@ TEST_F(Part, HoldsItsFirstBytesUntilItIsSealed) {
     for (SourceId id = 0; id < sources; ++id) {
       reader.read(id, item);
       EXPECT_TRUE(item == large_item(id)) << held << ' ' << id;
+    }
+  }
+}
+
+TEST_F(Part, SharesARoomWithAnotherAndBypassesTheCacheAtAnySize) {
+  constexpr std::size_t room_bytes = 12 << 20;
+  const auto item_with = [](std::size_t size) {
+    Bytes item(size);
+    for (std::size_t i = 0; i < size; i += 97) item[i] = static_cast<std::byte>(mix(size + i));
+    return item;
+  };
+  for (const std::size_t size : {200'000, (1 << 20) - 24, (4 << 20) + 4072, 5'000'001, 7'000'000}) {
+    LargeArray<std::byte> room(room_bytes);
+    std::span<std::byte> rest = room;
+    std::deque<PartWriter> writers;
+    for (const char* suffix : {"a", "b"}) {
+      PartWriter& writer = writers.emplace_back(*disk, Path(path) += suffix, Placement::round_robin(1, 1), 0);
+      writer.hold_in(rest);
+      writer.add(0, item_with(size + writers.size() - 1));
+      rest = writer.unused_room();
+    }
+    for (std::size_t next = size; PartWriter & writer : writers) {
+      writer.output().file().bypass_cache();
+      writer.seal({.checkpoint = {}, .sources = 1}, {}, {}, {});
+      Bytes item;
+      PartReader(*disk, writer.output().unfinished_path()).read(0, item);
+      EXPECT_TRUE(item == item_with(next++)) << size;
     }
   }
 }

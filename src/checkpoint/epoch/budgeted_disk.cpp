@@ -49,6 +49,7 @@ class BudgetedDisk::BudgetedFile final : public File {
     return file_->read(offset, into);
   }
   void begin_sync() override { file_->begin_sync(); }
+  void bypass_cache() override { file_->bypass_cache(); }
   void sync() override { file_->sync(); }
 
  private:

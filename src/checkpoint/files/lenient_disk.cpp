@@ -43,6 +43,7 @@ class LenientDisk::LenientFile final : public File {
     disk_.changing([&] { file_->write(offset, bytes); });
   }
   void begin_sync() override { file_->begin_sync(); }
+  void bypass_cache() override { file_->bypass_cache(); }
   void sync() override {
     const auto sync = [&] { file_->sync(); };
     is_new_ ? disk_.changing(sync) : disk_.syncing(sync);

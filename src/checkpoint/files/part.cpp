@@ -7,12 +7,15 @@
 #include <thread>
 #include <utility>
 
+#include "spikemux/prefetch.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
 static_assert(sizeof(PartHeader) == 48, "stored without padding");
 
 constexpr std::size_t batch_bytes = 256 << 10;
+constexpr std::size_t held_piece_bytes = 4 << 20;
 constexpr std::size_t scan_bytes = 256 << 10;
 constexpr SourceId no_source = std::numeric_limits<SourceId>::max();
 
@@ -91,11 +94,27 @@ void PartWriter::flush(ItemBatch& batch) {
 
 std::uint64_t PartWriter::append(ByteView bytes) {
   const std::uint64_t offset = end_.fetch_add(bytes.size());
-  const std::span room = held_.subspan(std::min(offset - body_offset, held_.size()));
+  const std::span room = held_.subspan(std::min<std::uint64_t>(offset, held_.size()));
   const std::size_t held = std::min(room.size(), bytes.size());
   std::copy_n(bytes.begin(), held, room.begin());
   if (held < bytes.size()) output_.file().write(offset + held, bytes.subspan(held));
   return offset;
+}
+
+std::span<std::byte> PartWriter::unused_room() const {
+  return held_.subspan(
+      std::min<std::uint64_t>(held_.size(), (item_bytes() + page_bytes - 1) / page_bytes * page_bytes));
+}
+
+/// All pieces but the first and the last are whole pages, for a file that bypasses the cache.
+void PartWriter::write_held() {
+  const std::size_t end = std::min<std::uint64_t>(end_, held_.size());
+  for (std::size_t at = body_offset, next = 0; at < end; at = next) {
+    next = at < page_bytes ? page_bytes : std::min(at + held_piece_bytes, end / page_bytes * page_bytes);
+    if (next <= at || next > end) next = end;
+    output_.file().write(at, held_.subspan(at, next - at));
+  }
+  held_ = {};
 }
 
 void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail) {
@@ -103,9 +122,7 @@ void PartWriter::seal(const PartHeader& header, const StoredRun& run, const Coun
     if (index_[i].id != no_source) continue;
     throw UsageError(fmt::format("no item was saved for source {}", placement_.source_at(rank_, i)));
   }
-  for (std::size_t at = 0, end = std::min(end_ - body_offset, held_.size()); at < end; at += batch_bytes)
-    output_.file().write(body_offset + at, {&held_[at], std::min(batch_bytes, end - at)});
-  held_ = {};
+  write_held();
   for (ItemBatch& batch : batches_) {
     flush(batch);
     batch.bytes.shrink_to_fit();

@@ -52,8 +52,9 @@ class PartWriter final : public ItemWriter {
 
   /// Before the first add(). Items then wait in this room until seal(), as far as it reaches. A file takes
   /// one write at a time, and any may wait for the disk.
-  /// It uses no more of it than item_bytes() after the last add().
   void hold_in(std::span<std::byte> room) { held_ = room; }
+  /// After the last add(): the room that it has left. That begins at a page if the whole did.
+  std::span<std::byte> unused_room() const;
   void add(SourceId id, ByteView item) override;
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const StoredRun& run, const Counts& counts, ByteView tail);
@@ -77,6 +78,7 @@ class PartWriter final : public ItemWriter {
   ItemEntry& claim_entry(SourceId id);
   ItemBatch* take_batch();
   void flush(ItemBatch& batch);
+  void write_held();
   std::uint64_t append(ByteView bytes);
 
   NewFile output_;
@@ -88,7 +90,7 @@ class PartWriter final : public ItemWriter {
   std::atomic<std::uint64_t> end_ = body_offset;
   std::array<ItemBatch, 64> batches_;
   std::uint64_t sealed_bytes_ = 0;
-  std::span<std::byte> held_;  // from body_offset on
+  std::span<std::byte> held_;  // as the file will be, so that the pages of both are alike
 };
 
 /// Throws Damage.

@@ -18,6 +18,7 @@
 #include "checkpoint/files/system_quota.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux {
 namespace {
@@ -177,6 +178,11 @@ class SystemFile final : public File {
   }
 
   void write(std::uint64_t offset, ByteView bytes) override {
+    if (bypasses_cache_) {
+      const std::size_t written = write_directly(offset, bytes);
+      offset += written;
+      bytes = bytes.subspan(written);
+    }
     while (!bytes.empty()) {
       const ssize_t count = despite_signals(
           [&] { return ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)); });
@@ -188,6 +194,8 @@ class SystemFile final : public File {
 
   // Without a flag to wait, this leaves any failure for fsync to report.
   void begin_sync() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
+  void bypass_cache() override { bypasses_cache_ = true; }
 
   void drop_from_cache() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
@@ -201,7 +209,22 @@ class SystemFile final : public File {
   }
 
  private:
+  /// Gives the bytes that it has written. After any failure, the usual way tells whether the disk is at
+  /// fault.
+  std::size_t write_directly(std::uint64_t offset, ByteView bytes) {
+    if ((offset | bytes.size() | reinterpret_cast<std::uintptr_t>(bytes.data())) % page_bytes != 0) return 0;
+    const int flags = ::fcntl(descriptor_, F_GETFL);
+    ssize_t count = -1;
+    if (flags >= 0 && ::fcntl(descriptor_, F_SETFL, flags | O_DIRECT) == 0) {
+      count = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (::fcntl(descriptor_, F_SETFL, flags) != 0) fail("write", path_);
+    }
+    bypasses_cache_ = count >= 0;
+    return std::max<ssize_t>(count, 0);
+  }
+
   int descriptor_;
+  bool bypasses_cache_ = false;
   Path path_;
   std::shared_ptr<NewFiles> new_files_;
 };

@@ -109,6 +109,9 @@ PartHeader header_of(const Context& context, const PartWriter& part, StepRange t
 }
 
 void store_fresh_link(const Context& context, PartWriter& part, Step step) {
+  // Filling the cache would take a worker's core for up to 3 s a gigabyte, and only a recovery reads the
+  // file.
+  part.output().file().bypass_cache();
   part.seal(header_of(context, part, {step, step}), context.run(), {}, {});
   part.output().publish();
   const Path folder = context.folder_of(context.id_at(step), StateKind::base);

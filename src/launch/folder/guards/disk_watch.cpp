@@ -27,6 +27,7 @@ class WatchedFile final : public File {
     watch_.written_bytes += bytes.size();
     call("write", &File::write, offset, bytes);
   }
+  void bypass_cache() override { file_->bypass_cache(); }
   void begin_sync() override { call("sync", &File::begin_sync); }
   void drop_from_cache() override { file_->drop_from_cache(); }
   void sync() override {
