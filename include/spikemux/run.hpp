@@ -174,7 +174,7 @@ struct CheckpointPolicy {
   int fresh_at_once = 0;
   /// On several disks, slices that would take so long to copy are sent beside the later checkpoints, and
   /// count only once they have arrived. Given counts of slices wait however long it takes, unless this is 0.
-  Duration longest_wait_for_slices = std::chrono::seconds(3);
+  Duration longest_wait_for_slices = std::chrono::seconds(1);
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.

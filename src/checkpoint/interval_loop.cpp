@@ -92,6 +92,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       cut_step_(start.step),
       checkpoint_step_(start.saved),
       follows_whole_(start.checkpoint && !start.checkpoint->is_brief),
+      checkpoint_time_(scheduler_.now()),
       log_(std::move(start.log)),
       saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
@@ -214,8 +215,7 @@ bool IntervalLoop::advance() {
   }
   RunResult& result = so_far_.result;
   result.checkpoint += scheduler_.now() - began;
-  // The estimate goes by the pace between saves, which a link that is sent apart slows too.
-  result.saving_cost = std::max(result.saving_cost, result.checkpoint);
+  sum_up_cost();
   return true;
 }
 
@@ -326,12 +326,15 @@ void IntervalLoop::lay_link() {
 }
 
 void IntervalLoop::checkpoint() {
+  const Duration last_period = scheduler_.now() - checkpoint_time_;
   SaveJob job = cut_record();
   add_state(job);
   const bool is_anchor = log_ && log_->anchor() == step_;  // which the final checkpoint may need
   job.yields_to_end =
       options_.checkpoints.when == When::automatic && !is_anchor && !job.is_kept && !job.fresh;
-  cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
+  cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_, held_by_brief_);
+  if (job.sends_link_apart) cadence_.on_sending();
+  job.period = options_.checkpoints.when == When::automatic ? cadence_.period() : last_period;
   saver_->submit(std::move(job));
 }
 
@@ -410,6 +413,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (form_ != Form::whole && !job.ends_run) tell_of_lack_of_room();
   checkpoint_step_ = step_;
   checkpoint_time_ = scheduler_.now();
+  held_by_brief_ = {};
   if (form_ == Form::whole) {
     ask_for_room({}, simulation_.state_bytes(), 0);
     job.part = begin_part(context_, step_, {}, {}, StateKind::checkpoint, simulation_.growing_sources());
@@ -432,10 +436,14 @@ void IntervalLoop::add_state(SaveJob& job) {
       job.fresh = write_slices(fresh, StateKind::base, room);
       ++so_far_.result.bases;
     }
+    // Otherwise the wait for the slowest process's slices would count as the brief checkpoint's.
+    if (job.link || job.fresh) context_.communicator.barrier(Channel::main);
+    const TimePoint brief_begun = scheduler_.now();
     job.part = begin_part(context_, step_, log_->anchor(), forms_->chain());
     job.part->hold_in(room);
     log_->save(*simulation_.replayer(), 0, *job.part);
     brief_bytes_ = job.part->expected_bytes();
+    held_by_brief_ = scheduler_.now() - brief_begun;
   }
   ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
@@ -494,7 +502,7 @@ std::unique_ptr<PartWriter> IntervalLoop::write_slices(Slices slices, StateKind 
   std::unique_ptr<PartWriter> part = begin_part(context_, step_, log_->anchor(), {}, kind);
   part->hold_in(room);
   log_->save(*simulation_.replayer(), slices, *part);
-  room = room.subspan(std::min(room.size(), part->item_bytes()));
+  room = part->unused_room();
   return part;
 }
 
@@ -506,6 +514,10 @@ std::span<std::byte> IntervalLoop::room_for_items() {
 
 void IntervalLoop::report_saved() {
   RunResult& result = so_far_.result;
+  if (cadence_.is_sending() && (!next_log_ || saver_->has_sent(next_log_->anchor()))) {
+    cadence_.on_sent({scheduler_.now(), step_});
+    sum_up_cost();
+  }
   const Step saved = saver_->saved_step();
   if (saved == result.last_saved_step) return;
   result.last_saved_step = saved;
@@ -517,14 +529,18 @@ void IntervalLoop::report_saved() {
   observer_.on_saved(saved);
 }
 
+void IntervalLoop::sum_up_cost() {
+  so_far_.result.saving_cost = std::max(so_far_.result.checkpoint, earlier_cost_ + cadence_.total_cost());
+}
+
 /// Of the checkpoint that has just been saved.
 void IntervalLoop::count_cost() {
   const FormChoice::CostShares shares = forms_ ? forms_->cost_shares(brief_bytes_) : FormChoice::CostShares();
   const TimePoint now = scheduler_.now();
-  so_far_.result.saving_cost -= cadence_.total_cost();
   const Duration cost = cadence_.on_saved({now, step_}, shares.fixed);
-  so_far_.result.saving_cost += cadence_.total_cost();
+  sum_up_cost();
   if (!forms_) return;
+  if (forms_->is_behind()) cadence_.hurry();
   forms_->on_saved(std::chrono::duration_cast<Duration>(cost * shares.chosen));
   forms_->on_link_stored(saver_->link_time());
 

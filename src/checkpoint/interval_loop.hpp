@@ -84,6 +84,7 @@ class IntervalLoop {
   std::span<std::byte> room_for_items();
   void report_saved();
   void count_cost();
+  void sum_up_cost();
   void tell_of_cost(Duration age);
   void tell_of_long_replay();
   void tell_of_slow_copies();
@@ -100,7 +101,8 @@ class IntervalLoop {
   const std::uint64_t period_steps_;
   const std::size_t spill_spikes_;
   Cadence cadence_;
-  std::uint64_t brief_bytes_;  // a guess until one is written
+  const Duration earlier_cost_ = so_far_.result.saving_cost;  // of other epochs
+  std::uint64_t brief_bytes_;                                 // a guess until one is written
   Step step_;
   bool ends_unannounced_ = false;  // the last interval's deliveries may not have known
   std::vector<Spike> record_;
@@ -111,6 +113,7 @@ class IntervalLoop {
   Step checkpoint_step_;         // of the latest one begun
   bool follows_whole_;           // the next save
   TimePoint checkpoint_time_;
+  Duration held_by_brief_{};  // of its pause
   TimePoint checkpoint_work_ = work_until(scheduler_.now());
   TimePoint saved_work_ = checkpoint_work_;
   bool is_whole_forced_ = false;                     // the next save, by a change of the application

@@ -193,6 +193,22 @@ TEST_F(Forms, SendRarelyInAnEvictingRunIfOthersShareTheReplayAndKeepTheirFreshSl
   }
 }
 
+TEST_F(Forms, TakeNoMoreSlicesThanWaitInMemoryUnlessAnEarlySaveIsNotEnough) {
+  host.is_sliced = true;
+  begin(6400);
+  for (int save = 0; save < 200; ++save) {
+    const bool is_early = choice->is_behind();
+    after(is_early ? 9s : 12s);
+    choice->on_saved(3s);
+    choice->on_link_stored(2s * std::popcount(choice->chosen_slices()));
+    if (is_early || std::popcount(choice->chosen_slices()) > 6) continue;
+    ASSERT_LE(std::popcount(choice->chosen_slices()) + std::popcount(choice->fresh_slices()), 10) << save;
+  }
+  EXPECT_LT(checkpoint::mean_age(choice->chain(), checkpoint::SliceSizes({}), step, true), 48);
+  after(60s);
+  EXPECT_TRUE(choice->is_behind());
+}
+
 TEST_F(Forms, GiveFreshSlicesOnlyTheRoomThatTheSameSaveLeaves) {
   constexpr std::uint64_t slice = 1000;  // bytes without its copy, and the unit of room here
   host.is_sliced = true;

@@ -303,6 +303,39 @@ TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulationButNotASingleHiccup)
   }
 }
 
+TEST(Cadence, GoesByABriefCheckpointsPauseHoweverFewItsBytes) {
+  using namespace std::chrono_literals;
+  checkpoint::Cadence::Moment now;
+  checkpoint::Cadence cadence(now, 0, 30s);
+  for (int save = 0; save < 3; ++save) {
+    cadence.on_begun(now = {now.time + 20s, now.step + 2000}, 1s, 400ms);
+    cadence.on_saved(now = {now.time + 2s, now.step + 100}, 0.01);
+  }
+  EXPECT_FALSE(cadence.due(now.time + 17s));
+  EXPECT_TRUE(cadence.due(now.time + 18s));
+  cadence.hurry();
+  EXPECT_FALSE(cadence.due(now.time + 6s));
+  EXPECT_TRUE(cadence.due(now.time + 7s));
+}
+
+TEST(Cadence, CountsWhatALinkTakesThatIsSentApart) {
+  using namespace std::chrono_literals;
+  checkpoint::Cadence cadence({}, 0);
+  const auto at = [](Duration time, Step step) {
+    return checkpoint::Cadence::Moment{TimePoint() + time, step};
+  };
+  cadence.on_begun(at(10s, 1000), 1s);
+  cadence.on_sending();
+  cadence.on_saved(at(11s, 1000));
+  cadence.on_begun(at(21s, 1500), 1s);  // at half the pace
+  cadence.on_saved(at(22s, 1500));
+  cadence.on_sent(at(26s, 1700));
+  EXPECT_EQ(cadence.total_cost(), 9s);
+  cadence.on_begun(at(31s, 2200), 1s);
+  cadence.on_saved(at(32s, 2200));
+  EXPECT_EQ(cadence.total_cost(), 10s);
+}
+
 TEST_F(Running, ResumesOnAnyLayout) {
   model.largest_item_words = 30'000;
   finish(4, 2, 30);

@@ -71,12 +71,15 @@ class Flows {
 
 }  // namespace
 
+void read_chunk(File& file, std::uint64_t offset, std::size_t size, Bytes& chunk) {
+  chunk.resize(size);
+  if (size > 0 && file.read(offset, chunk) != size)
+    throw DiskError("a checkpoint's file shrank while it was being copied");
+}
+
 std::function<void(Bytes&)> chunks_of(File& file) {
   return [&file, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
-    chunk.resize(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
-    if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
-      throw DiskError("a checkpoint's file shrank while it was being copied");
-    }
+    read_chunk(file, offset, std::min<std::uint64_t>(stream_chunk_bytes, size - offset), chunk);
     offset += chunk.size();
   };
 }

@@ -28,6 +28,8 @@ struct Inflow {
   std::function<void(ByteView)> take_chunk;
 };
 
+/// Replaces `chunk` by so many bytes of a file that has them.
+void read_chunk(File& file, std::uint64_t offset, std::size_t size, Bytes& chunk);
 /// For an Outflow of a whole file.
 std::function<void(Bytes&)> chunks_of(File& file);
 Inflow inflow_to(File& file, Rank from);

@@ -29,7 +29,8 @@ double patience_of(const CheckpointPolicy& policy);
 inline constexpr Duration time_to_notice = std::chrono::seconds(10);
 
 /// A checkpoint's cost is the time that the simulation loses from its start until it is saved, against the
-/// pace before it. That covers the pause, and what syncing and copying take from the cores and the links.
+/// pace at which it last ran undisturbed. That covers the pause, and what syncing and copying take from the
+/// cores and the links.
 class Cadence {
  public:
   /// The simulation has reached `step` at `time`.
@@ -54,15 +55,26 @@ class Cadence {
   void force_whole(std::uint64_t state_bytes);
   void set_longest_period(Duration period) { longest_period_ = period; }
 
-  void on_begun(Moment start, Duration held);
+  /// `held_by_brief` is the part of `held` that a brief checkpoint's own items have taken.
+  void on_begun(Moment start, Duration held, Duration held_by_brief = {});
   /// Returns the cost, or 0 if none was begun. Rarer checkpoints would spare only its `fixed_share`, so that
   /// sets the period.
   Duration on_saved(Moment now, double fixed_share = 1);
+  /// After on_saved(): the slices have fallen behind, so the next checkpoint comes as soon as any.
+  void hurry() {
+    due_ = std::min(due_, std::max(last_begun_ + shortest_period_, saved_.time + shortest / 3));
+  }
+  /// From the first call to the second, a link is sent apart, which disturbs the pace between checkpoints
+  /// too.
+  void on_sending() { is_sending_ = true; }
+  void on_sent(Moment now);
+  bool is_sending() const { return is_sending_; }
+  Duration period() const;
   /// Of all checkpoints. The pace varies either way, so this is less than the sum of their costs.
   Duration total_cost() const { return std::max(all_held_, all_lost_); }
 
  private:
-  Duration period() const;
+  Duration lost_between(Moment first, Moment last) const;
   Duration forced_period() const;
 
   Duration longest_period_;
@@ -73,11 +85,15 @@ class Cadence {
   bool was_forced_ = false;  // the last one begun
   TimePoint last_begun_;
   std::optional<Moment> begun_;  // while one is under way
-  Moment saved_;
+  Moment saved_;                 // or when a link arrived after that
+  bool is_sending_ = false;
+  bool follows_link_ = false;  // `saved_` is its arrival
+  bool has_had_slices_ = false;
   Duration held_{};
+  Duration held_by_brief_{};
   Duration all_held_{};
   Duration all_lost_{};
-  Duration step_time_{};  // while no checkpoint was under way
+  Duration step_time_{};  // while no checkpoint or link was under way
   TimePoint due_;
 };
 

@@ -23,6 +23,8 @@ constexpr int least_width = 4;
 constexpr int spare_margin = 2 * least_width;
 /// Automatic checkpoints catch up no faster, as after a pause, so that none stalls or fills the disk.
 constexpr int most_owed_width = 12;
+/// A save without a sent link makes up for fresh slices that are so much older than they should be.
+constexpr double tolerated_age = 1.1;
 /// More machines share a lost one's replay no better, since shards are coarse and all rows are passed.
 constexpr Machine most_adopters = 7;
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
@@ -34,6 +36,15 @@ constexpr std::uint64_t least_long_log_bytes = 1 << 20;
 /// More slices than are owed shorten the replay, and may take this part of the time. Whoever allows a longer
 /// recovery wants less written.
 double cheap_share(const CheckpointPolicy& policy) { return 0.02 / patience_of(policy); }
+
+/// The slices that can wait in memory beside the rest of a save. Any number, if they are too small to need
+/// that.
+double held_width(std::uint64_t replayable_bytes) {
+  const std::uint64_t held = held_item_bytes(replayable_bytes);
+  return held == 0
+             ? 2 * slice_count
+             : std::floor(slice_count * static_cast<double>(held) / static_cast<double>(replayable_bytes));
+}
 
 /// A recovery may have replayed a brief checkpoint and stored it as a whole one.
 bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
@@ -227,6 +238,7 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
   if (lays_last_link()) count_ = count_to_lay();
   intervals_to_lay_ = 0;
   fresh_ = 0;
+  is_behind_ = false;
   width_ = count_ == slice_count ? slice_count : sizes_.width_of(slices_from(stored_.next_slice(), count_));
   kept_checkpoints_ = std::min(kept_checkpoints_ + 1, 2);
   kept_wholes_ = count_ == slice_count ? std::min(kept_wholes_ + 1, 2) : 0;
@@ -281,8 +293,15 @@ void FormChoice::choose_fresh(Step step, const Votes& votes, const Room& room, b
   limits.most_width =
       std::min({limits.most_width, 1.0 * votes.fresh_room.free_width, static_cast<double>(fitting)});
   if (ends_run || limits.most_width < limits.least_width) return;
+  // What cannot wait in memory is written in the pause, by one worker at a time. An early save costs less.
+  const double held = std::max(limits.least_width,
+                               held_width(votes.replayable_bytes / context_.communicator.size()) - width_);
+  const bool is_narrowed = policy_.when == CheckpointPolicy::When::automatic && given == 0 &&
+                           votes.period > shortest_period(policy_) * 5 / 4 && held < limits.most_width;
+  if (is_narrowed) limits.most_width = held;
   fresh_ = choose_fresh_slices(stored_, sizes_, step, limits);
   if (fresh_ != 0) stored_.add_fresh({context_.id_at(step), fresh_});
+  is_behind_ = is_narrowed && mean_age(stored_, sizes_, step, true) > tolerated_age * limits.mean_age;
 }
 
 /// With fresh links, only a lost disk has this replay, and it goes on while the new disk is filled.
@@ -447,7 +466,8 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
       .utmost_width = room.utmost_width,
       .fresh_age = fresh_age(step),
       .fresh_room = room.for_fresh_links,
-      .copying_time = std::max(copying_time_.value(), last_copying_time_)};
+      .copying_time = std::max(copying_time_.value(), last_copying_time_),
+      .period = unsaved_};
   return reduce_lists(context_.communicator, Channel::main, std::vector{own},
                       [](auto& total, const auto& other) {
                         const Votes& a = total.at(0);
@@ -461,7 +481,8 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
                                     std::min(a.fresh_age, b.fresh_age),
                                     {std::min(a.fresh_room.free_width, b.fresh_room.free_width),
                                      std::min(a.fresh_room.fits_all, b.fresh_room.fits_all)},
-                                    std::max(a.copying_time, b.copying_time)};
+                                    std::max(a.copying_time, b.copying_time),
+                                    std::max(a.period, b.period)};
                       })[0];
 }
 

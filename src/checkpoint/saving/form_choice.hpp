@@ -60,6 +60,8 @@ class FormChoice {
   void give_up_sending() { sending_.reset(); }
   /// Those of its fresh link, if it has one.
   Slices fresh_slices() const { return fresh_; }
+  /// Whether a recovery needs more of those than could wait in memory.
+  bool is_behind() const { return is_behind_; }
   /// For a site's leader: the room that its disk lacked for any slices to be chosen.
   std::uint64_t lacking_bytes() const { return lacking_bytes_; }
   /// Of its chain.
@@ -101,6 +103,7 @@ class FormChoice {
     Step fresh_age;
     FreshRoom fresh_room;
     Duration copying_time;  ///< For all slices.
+    Duration period;        ///< Simulated since the last checkpoint.
   };
 
   /// What this process's disk has room for.
@@ -165,6 +168,7 @@ class FormChoice {
   Duration last_period_{};  // and between the last two
   Slices fresh_ = 0;
   bool keeps_all_fresh_ = false;
+  bool is_behind_ = false;
   Step timed_step_;  // the later of the anchor and the epoch's start
   Chain stored_;     // what the next checkpoint would build on
   Chain chain_;
