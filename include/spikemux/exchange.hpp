@@ -75,6 +75,8 @@ struct ExchangeOptions {
   Storage storage = Storage::by_slot;
   /// One for each pool, or none: see hubs.hpp. Direct routing ignores them.
   std::vector<Machine> hubs = {};
+  /// Lets pull() give the spikes that have come while others are still awaited.
+  bool pulls_in_parts = false;
 };
 
 struct ExchangeStats {
@@ -249,9 +251,13 @@ class Exchange {
   ///
   /// A process with subscriptions gets the rows of its tables only once all spikes have come too. If it has
   /// no such rows, it need not call deliver().
+  ///
+  /// With `pulls_in_parts`, neither waits for all. Each call gives the worker its next part, until one
+  /// is_last(). All workers get the same parts, but for an empty last one, and all of a source's spikes are
+  /// in one part. Each part costs a pass through your rows, so call it only when you have nothing else to do.
   PulledSpikes pull(Worker worker);
   /// Relays and unpacks as pull() does, but returns nothing where that would wait. Call it between pieces of
-  /// other work.
+  /// other work. It makes no early part, but gives those that other workers have asked for.
   std::optional<PulledSpikes> try_pull(Worker worker);
 
   /// Whether the process is alone, and has several workers with rows of their own. Those may then post()

@@ -214,6 +214,12 @@ void Driver::await_spikes(Worker worker, std::uint64_t exchange) {
               [&] { return is_over(exchange) || (begun() >= exchange && inbox_.has_unread(worker)); });
 }
 
+void Driver::await_part(Worker worker, std::uint64_t exchange, std::size_t part) {
+  if (has_part(exchange, part)) return;
+  const Waiting waiting(*this, worker, exchange);
+  block_until(worker, exchange, true, [&] { return has_part(exchange, part); });
+}
+
 void Driver::await_end(Worker worker, std::uint64_t exchange) {
   if (is_over(exchange)) return;
   const Waiting waiting(*this, worker, exchange);

@@ -48,6 +48,11 @@ class Driver {
   void await_begin(Worker worker, std::uint64_t exchange);
   /// Returns when the exchange is over, or the inbox has more for the worker.
   void await_spikes(Worker worker, std::uint64_t exchange);
+  /// Whether the exchange is over, or the inbox has that part of it.
+  bool has_part(std::uint64_t exchange, std::size_t part) const {
+    return is_over(exchange) || (begun() >= exchange && inbox_.parts() > part);
+  }
+  void await_part(Worker worker, std::uint64_t exchange, std::size_t part);
   void await_end(Worker worker, std::uint64_t exchange);
   /// The same while no other worker is in the exchange, so that the time counts for all of them.
   void await_end_alone();

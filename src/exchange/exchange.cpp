@@ -100,17 +100,26 @@ PulledSpikes Exchange::pull(Worker worker) {
   Impl& self = *impl_;
   const std::uint64_t exchange = self.exchange_of(worker);
   const Duration before = self.driver->time_of(worker);
-  self.driver->await_end(worker, exchange);
+  std::size_t& part = self.readers[worker].pulled_part_of(exchange);
+  self.pulls_in_parts() ? self.driver->await_part(worker, exchange, part)
+                        : self.driver->await_end(worker, exchange);
+  const bool is_last =
+      self.driver->is_over(exchange) && (self.subscribed.empty() || part + 1 >= self.inbox->parts());
   self.driver->throw_if_failed();
-  while (!spin_until(std::chrono::milliseconds(2), [&] { return self.inbox->help_to_pull(worker); }))
+  while (!spin_until(std::chrono::milliseconds(2), [&] { return self.inbox->help_to_pull(worker, part); }))
     continue;
-  return {self.inbox->pulled(), self.subscribed, self.driver->time_of(worker) - before};
+  return {self.inbox->pulled(is_last ? part : part++), self.subscribed, self.driver->time_of(worker) - before,
+          is_last};
 }
 
 std::optional<PulledSpikes> Exchange::try_pull(Worker worker) {
-  if (!progress(worker)) return std::nullopt;
-  impl_->driver->throw_if_failed();
-  return impl_->inbox->help_to_pull(worker) ? std::optional(pull(worker)) : std::nullopt;
+  Impl& self = *impl_;
+  const std::uint64_t exchange = self.exchange_of(worker);
+  const std::size_t part = self.readers[worker].pulled_part_of(exchange);
+  if (!progress(worker) && !(self.pulls_in_parts() && self.driver->has_part(exchange, part)))
+    return std::nullopt;
+  self.driver->throw_if_failed();
+  return self.inbox->help_to_pull(worker, part) ? std::optional(pull(worker)) : std::nullopt;
 }
 
 bool Exchange::may_post() const {

@@ -38,12 +38,20 @@ class Exchange::Impl {
       return {batch.type, std::exchange(batch.rows, batch.rows.subspan(rows)).first(rows)};
     }
 
+    /// The one that its next pull() gives.
+    std::size_t& pulled_part_of(std::uint64_t exchange) {
+      if (std::exchange(pulled, exchange) != exchange) pulled_part = 0;
+      return pulled_part;
+    }
+
     tables::Batcher batcher;
     tables::RowBatch batch;  ///< What is left of the batcher's last.
     std::uint64_t unpolled_deliveries = 0;
     bool has_read_all = false;
     Duration time_before{};         ///< The driver's for this worker, when its delivery began.
     std::uint64_t contributed = 0;  ///< The exchange to which it did last.
+    std::uint64_t pulled = 0;       ///< The same for pull().
+    std::size_t pulled_part = 0;
     /// The thread that begins an exchange reads from here on, so this is apart from what delivering keeps
     /// writing.
     alignas(64) std::uint64_t delivered = 0;
@@ -96,6 +104,8 @@ class Exchange::Impl {
     return only_pulls ||
            std::ranges::all_of(readers, [&](const Reader& reader) { return reader.delivered == last; });
   }
+
+  bool pulls_in_parts() const { return options.pulls_in_parts && !subscribed.empty(); }
 
   bool is_connected() const { return phase == Phase::connected && joins == communicator.impl().joins; }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "exchange/harness.hpp"
+#include "support/local_network.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -133,6 +134,68 @@ TEST(Pull, GivesEachRangesSpikesOnAnyPlacement) {
 TEST(Pull, WorksBesideTheLibrarysTables) {
   for (const Sharing sharing : {Sharing::by_source, Sharing::by_target})
     check_pulls(Placement::blocks(sources, 5, 100), 4, sharing);
+}
+
+/// Each rank sends only once rank 0 has the spikes of those before it, as long as parts are left.
+TEST(Pull, GivesInPartsWhatHasComeWhilePeersAreLate) {
+  constexpr Rank processes = 9;
+  constexpr Worker workers = 3;
+  constexpr Step exchanges = 3;
+  const Placement placement = Placement::blocks(processes * 1000, processes, 100);
+  const auto fired_on = [&](Rank rank, Step step) {
+    std::vector<Spike> spikes;
+    for (std::uint32_t index = 0; index < 1000; index += 2)
+      spikes.insert(spikes.end(), 1 + index % 3, {step, placement.source_at(rank, index)});
+    return spikes;
+  };
+  constexpr Rank early_parts = PulledSpikes::most_parts - 1;
+  std::array<std::atomic<Rank>, exchanges + 1> parts_on_first{};
+  spikemux::test::run_ranks(make_machines(processes, 1), [&](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    Communicator communicator(transport, *scheduler, {.routing = Routing::direct});
+    communicator.join();
+    const Rank rank = communicator.rank();
+    const std::unique_ptr<Workers> pool = make_thread_pool(rank == 0 ? workers : 1);
+    Exchange exchange(communicator, *pool,
+                      {.placement = placement, .fewest_early_deliveries = 0, .pulls_in_parts = true});
+    exchange.subscribe(std::vector<SourceRange>{{0, processes * 1000}});
+    exchange.assign_slots();
+    exchange.finish();
+    exchange.connect();
+    pool->run([&](Worker worker) {
+      std::vector<std::pair<PulledSpikes, std::vector<Spike>>> kept;
+      for (Step step = 1; step <= exchanges; ++step) {
+        while (parts_on_first[step] < std::min(rank, early_parts))
+          std::this_thread::sleep_for(std::chrono::microseconds(200));
+        exchange.contribute(worker, {step, step}, worker == 0 ? fired_on(rank, step) : std::vector<Spike>());
+        std::vector<std::pair<PulledSpikes, std::vector<Spike>>> parts;
+        std::vector<Spike> all, expected;
+        for (bool has_all = false; !has_all;) {
+          std::optional<PulledSpikes> part;
+          while (worker == 1 && !(part = exchange.try_pull(worker))) std::this_thread::yield();
+          if (!part) part = exchange.pull(worker);
+          has_all = part->is_last();
+          if (part->all().empty()) continue;
+          if (rank == 0 && parts.size() < early_parts) {
+            EXPECT_TRUE(std::ranges::equal(part->all(), fired_on(parts.size(), step)));
+          }
+          parts.push_back({*part, {part->all().begin(), part->all().end()}});
+          std::ranges::copy(part->of({0, processes * 1000}), std::back_inserter(all));
+          if (rank == 0 && worker == 1) parts_on_first[step] = parts.size();
+        }
+        EXPECT_LE(parts.size(), PulledSpikes::most_parts);
+        for (Rank from = 0; from < processes; ++from)
+          std::ranges::copy(fired_on(from, step), std::back_inserter(expected));
+        std::ranges::sort(all, by_source);
+        std::ranges::sort(expected, by_source);
+        EXPECT_TRUE(all == expected);
+        for (const auto& [view, copy] : std::exchange(kept, parts))
+          EXPECT_TRUE(std::ranges::equal(view.all(), copy)) << "a view lasts through the next exchange";
+      }
+    });
+    exchange.close();
+    communicator.leave();
+  });
 }
 
 TEST(Pull, NeedsNoDeliveryOnAProcessThatHasNothingToSubscribeTo) {

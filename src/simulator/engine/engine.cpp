@@ -36,8 +36,9 @@ constexpr std::uint32_t overflow_vote = 1U << 16;
 // 2. Each updates tiles and contributes. It then reads anyone's late rows, and draws ahead for the tiles that
 //    it has updated. The interval ends a window, so late deliveries go to later windows than any update
 //    takes. But a ring spans both, so only its own worker uses it. A tile's mutex guards its kept rows.
-// 3. The new spikes come only once all have contributed. Each worker reads their rows, draws synapses, and
-//    offers its tiles. Only now may it ask for the present step of all, or borrow another's ring. The end of
+// 3. The new spikes come only once all have contributed, and perhaps in parts. Each worker reads their rows,
+// draws synapses, and offers its tiles. Only now may it ask for the present step of all, or borrow another's
+// ring. The end of
 //    the region puts all deliveries before the next update.
 //
 // A modulator's spikes must reach all processes before any other is delivered. So with one, the two regions

@@ -9,9 +9,21 @@
 namespace spikemux::tables {
 namespace {
 
-double spikes_for(double deliveries_per_worker, const Tables& tables, const Placement& placement) {
-  const auto synapses = static_cast<double>(tables.slots() + 1);
-  return deliveries_per_worker * tables.workers * static_cast<double>(placement.sources()) / synapses;
+/// Each pulled part costs the application a pass through all its blocks, so none is a smaller share of the
+/// last exchange.
+constexpr std::size_t smallest_pulled_share = 10;
+
+/// So many bring each worker ExchangeOptions::fewest_early_deliveries.
+double fewest_early_spikes(const ExchangeOptions& options, const Tables& tables,
+                           const routing::SourceRanges& subscribed) {
+  std::uint64_t sources = options.placement.sources(), synapses = tables.slots();
+  if (!subscribed.empty()) {
+    sources = 0;
+    for (const SourceRange range : subscribed) sources += range.end - range.first;
+    synapses = std::max(synapses, options.expected_connections);
+  }
+  return 1.0 * options.fewest_early_deliveries * tables.workers * static_cast<double>(sources) /
+         static_cast<double>(synapses + 1);
 }
 
 class CompressedInbox final : public Inbox {
@@ -23,7 +35,8 @@ class CompressedInbox final : public Inbox {
         readers_(tables.workers),
         spikes_per_lookup_(spikes_per_lookup(tables)),
         sources_(options.placement.sources()),
-        fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
+        fewest_early_spikes_(fewest_early_spikes(options, tables, subscribed)),
+        most_pulled_parts_(options.pulls_in_parts ? PulledSpikes::most_parts : 1),
         spike_costs_(spike_costs(tables, options.placement)),
         workers_(workers),
         subscribed_(subscribed),
@@ -35,9 +48,13 @@ class CompressedInbox final : public Inbox {
     router_.subscribe(wish);
     clear();
     if (subscribed_.empty()) return;
-    auto part = std::make_unique<PulledPart>(tables_, router_, sources_, wish.outline(sources_));
-    pulled_ = part.get();
-    parts_[0] = std::move(part);
+    const routing::SourceRanges heard = wish.outline(sources_);
+    pulled_.resize(std::min(most_pulled_parts_, parts_.size()));
+    for (std::size_t index = 0; index < pulled_.size(); ++index) {
+      auto part = std::make_unique<PulledPart>(tables_, router_, sources_, heard);
+      pulled_[index] = part.get();
+      parts_[index] = std::move(part);
+    }
   }
 
   void clear() override {
@@ -57,7 +74,7 @@ class CompressedInbox final : public Inbox {
     const std::size_t spikes = counted_spikes_ - admitted_spikes_;
     if (router_.is_complete()) {
       last_spikes_.store(counted_spikes_, std::memory_order_relaxed);
-    } else if (pulled_ != nullptr || static_cast<double>(spikes) < fewest_early_spikes_) {
+    } else if (!are_worth_a_part(spikes)) {
       return;
     }
     if (spikes == 0) return;
@@ -76,7 +93,7 @@ class CompressedInbox final : public Inbox {
   std::size_t parts() const override { return admitted_.load(); }
 
   bool fills_parts(unsigned parts) const override {
-    return pulled_ == nullptr &&
+    return pulled_.empty() &&
            static_cast<double>(last_spikes_.load(std::memory_order_relaxed)) >= parts * fewest_early_spikes_;
   }
 
@@ -111,10 +128,12 @@ class CompressedInbox final : public Inbox {
     return true;
   }
 
-  bool help_to_pull(Worker worker) override { return pulled() == nullptr || pulled_->help(readers_[worker]); }
+  bool help_to_pull(Worker worker, std::size_t part) override {
+    return pulled(part) == nullptr || pulled_[part]->help(readers_[worker]);
+  }
 
-  const PulledSpikes::Index* pulled() const override {
-    return pulled_ != nullptr && parts() > 0 ? &pulled_->index() : nullptr;
+  const PulledSpikes::Index* pulled(std::size_t part) const override {
+    return !pulled_.empty() && part < parts() ? &pulled_[part]->index() : nullptr;
   }
 
   std::uint64_t entries() const override {
@@ -136,16 +155,25 @@ class CompressedInbox final : public Inbox {
   }
 
  private:
+  /// Whether so many spikes are admitted ahead of the rest.
+  bool are_worth_a_part(std::size_t spikes) const {
+    if (static_cast<double>(spikes) < fewest_early_spikes_) return false;
+    return pulled_.empty() ||
+           (parts() + 1 < pulled_.size() &&
+            spikes * smallest_pulled_share >= last_spikes_.load(std::memory_order_relaxed));
+  }
+
   const Tables& tables_;
   SpikeRouter& router_;
   std::vector<InboxReader> readers_;  // by worker
   std::size_t spikes_per_lookup_;
   std::uint64_t sources_;
   double fewest_early_spikes_;
+  std::size_t most_pulled_parts_;
   std::vector<std::uint32_t> spike_costs_;
   Workers& workers_;
   const routing::SourceRanges& subscribed_;
-  PulledPart* pulled_ = nullptr;  // the only part, if there are subscriptions
+  std::vector<PulledPart*> pulled_;  // all parts, if there are subscriptions
   // There is room for one part for each process, so that readers see no move.
   std::vector<std::unique_ptr<AdmittedPart>> parts_;
 

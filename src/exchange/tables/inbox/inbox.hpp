@@ -37,10 +37,10 @@ class Inbox {
   virtual bool has_unread(Worker worker) const = 0;
   /// Restarts `batcher` with this worker's next rows. False if none are left of those admitted.
   virtual bool gather(Worker worker, Batcher& batcher) = 0;
-  /// Once the exchange is complete: does the unpacking that needs no wait. Returns whether all is done.
-  virtual bool help_to_pull(Worker /*worker*/) { return true; }
-  /// From then on. Null without spikes or subscriptions.
-  virtual const PulledSpikes::Index* pulled() const { return nullptr; }
+  /// Does the unpacking of an admitted part that needs no wait. Returns whether all is done.
+  virtual bool help_to_pull(Worker /*worker*/, std::size_t /*part*/) { return true; }
+  /// From then on. Null if there is no such part, or no subscription.
+  virtual const PulledSpikes::Index* pulled(std::size_t /*part*/) const { return nullptr; }
 
   /// Of all intervals that were delivered.
   virtual std::uint64_t entries() const = 0;

@@ -1,4 +1,4 @@
-// For a process with subscriptions: all spikes of an exchange in one array, by source and then by step.
+// For a process with subscriptions: all spikes of a part in one array, by source and then by step.
 //
 // The workers that ask first make it together. Each unpacks some of the blocks into a list, and sorts that
 // into bands of sources. The lists' counts tell where each band lies in the array, so each band is then
@@ -76,7 +76,7 @@ class PulledPart final : public AdmittedPart {
   const Tables& tables_;
   const SpikeRouter& router_;
   std::vector<std::uint32_t> chunk_starts_;
-  std::array<PulledSpikes::Index, 2> indices_;  // of this exchange, and of the one before
+  std::array<PulledSpikes::Index, 2> indices_;  // of this divide(), and of the one before
   Blocks blocks_;
   FirstFailure failure_;
 

@@ -14,15 +14,20 @@ constexpr double look_up_work = 2;
 constexpr double learning_work = 2.5;
 /// The rows of a burst are read so many at a time.
 constexpr std::size_t rows_at_once = 2048;
+/// An early part has a tenth of the spikes or more, and a look for frames is a system call.
+constexpr unsigned early_pieces_between_polls = 4;
 
 }  // namespace
 
 BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
     : network_(network),
       workers_(network.share().workers()),
-      early_(network.share().workers()),
-      late_(network.share().workers()),
+      pieces_(network.share().workers()),
+      late_claims_(network.share().workers(), true),
       traces_(network) {
+  const auto give = [&](std::size_t worker, const Piece& piece) {
+    (piece.is_late ? pieces_[worker].late : pieces_[worker].early).push_back(piece);
+  };
   const double work_per_piece = limits.piece_deliveries / usual_activity / network.model().interval_steps;
   for (std::uint32_t block = 0; block < network.share().blocks(); ++block) {
     const std::vector<Piece> pieces = cut(block, work_per_piece);
@@ -33,20 +38,23 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
     auto earlier = static_cast<double>(std::ranges::count_if(pieces, is_bound));
     for (const Piece& piece : pieces) {
       const double part = is_bound(piece) ? 0 : earlier++ / static_cast<double>(pieces.size());
-      (piece.is_late ? late_ : early_).pieces[network.share().home_of(block, part)].push_back(piece);
+      give(network.share().home_of(block, part), piece);
     }
   }
   const std::vector<Piece> pooled = cut(network.blocks()->pool(), work_per_piece);
   for (std::size_t nth = 0; nth < pooled.size(); ++nth)
-    (pooled[nth].is_late ? late_ : early_)
-        .pieces[nth * workers_.size() / pooled.size()]
-        .push_back(pooled[nth]);
+    give(nth * workers_.size() / pooled.size(), pooled[nth]);
+  for (Pieces& own : pieces_) own.claimed_parts = std::vector<std::atomic<std::uint8_t>>(own.early.size());
+  const std::size_t parts = std::min<std::size_t>(PulledSpikes::most_parts, network.placement().processes());
+  while (passes_.size() < parts) passes_.emplace_back(network.share().workers(), true);
   for (PerWorker& own : workers_) own.rows.resize(rows_at_once);
 }
 
-const BlockReader::Piece* BlockReader::Pieces::claim(Worker worker, bool only_own) {
-  const std::optional<Claims::Claim> claim = only_own ? claims.claim_own(worker) : claims.claim(worker);
-  return claim ? &pieces[claim->owner][claim->piece] : nullptr;
+void BlockReader::offer(Worker worker) {
+  Pieces& own = pieces_[worker];
+  for (std::atomic<std::uint8_t>& parts : own.claimed_parts) parts.store(0, std::memory_order_relaxed);
+  for (Claims& pass : passes_) pass.offer(worker, own.early.size());
+  late_claims_.offer(worker, own.late.size());
 }
 
 std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double work_per_piece) const {
@@ -86,43 +94,79 @@ std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double wor
 Duration BlockReader::read(Worker worker, Deliverer& reader) {
   Exchange& exchange = network_.exchange();
   PerWorker& own = workers_[worker];
-  const auto read_late_piece = [&](bool only_own) {
-    const Piece* piece = late_.claim(worker, only_own);
-    if (piece != nullptr) read_piece(worker, *piece, own.earlier, reader);
-    return piece != nullptr;
-  };
-  std::optional<PulledSpikes> pulled = exchange.try_pull(worker);
-  while (!pulled && (read_late_piece(true) || reader.work_ahead() || read_late_piece(false)))
-    pulled = exchange.try_pull(worker);
-  const NumberedSpikes latest = {pulled ? *pulled : exchange.pull(worker), own.earlier.exchange + 1};
-  traces_.pass_own(worker, latest);
-  for (const bool only_own : {true, false}) {
-    // Only a block's own worker adds to its ring, so that one begins with the early pieces and others do not.
-    for (Pieces* pieces : {only_own ? &early_ : &late_, only_own ? &late_ : &early_}) {
-      while (const Piece* piece = pieces->claim(worker, only_own))
-        read_piece(worker, *piece, piece->is_late ? own.earlier : latest, reader);
-    }
+  ++own.exchanges;
+  own.latest.clear();
+  Duration waited{};
+  for (bool has_all = false; !has_all;) {
+    std::optional<PulledSpikes> part = exchange.try_pull(worker);
+    // Early pieces come last, since more spikes may have come by then.
+    while (!part && (read_late_piece(worker, true, reader) || reader.work_ahead() ||
+                     read_late_piece(worker, false, reader) || read_early_pieces(worker, reader)))
+      part = exchange.try_pull(worker);
+    if (!part) part = exchange.pull(worker);
+    add_part(worker, *part);
+    waited += part->waited();
+    has_all = part->is_last();
   }
+  // Only a block's own worker adds to its ring, so that one begins with the early pieces and others do not.
+  while (read_early_piece(worker, true, reader)) continue;
+  while (read_late_piece(worker, false, reader)) continue;
+  while (read_early_piece(worker, false, reader)) continue;
   reader.finish();
-  own.earlier = latest;
-  return latest.waited();
+  own.earlier.swap(own.latest);
+  return waited;
 }
 
 void BlockReader::read_late(Worker worker, Deliverer& reader) {
-  PerWorker& own = workers_[worker];
-  while (const Piece* piece = late_.claim(worker, false)) read_piece(worker, *piece, own.earlier, reader);
+  while (read_late_piece(worker, false, reader)) continue;
   reader.finish();
-  own.earlier = {{}, own.earlier.exchange};
+  workers_[worker].earlier.clear();
 }
 
 void BlockReader::clear(Worker worker) {
-  workers_[worker].earlier = {};
+  workers_[worker].exchanges = 0;
+  workers_[worker].earlier.clear();
   traces_.clear(worker);
 }
 
-void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes,
+void BlockReader::add_part(Worker worker, const PulledSpikes& part) {
+  if (part.all().empty()) return;
+  PerWorker& own = workers_[worker];
+  own.latest.push_back({part, own.exchanges, own.latest.size()});
+  traces_.pass_own(worker, own.latest.back());
+}
+
+bool BlockReader::read_early_piece(Worker worker, bool only_own, Deliverer& reader) {
+  const std::span<const NumberedSpikes> parts = workers_[worker].latest;
+  if (parts.empty()) return false;
+  Claims& pass = passes_[parts.size() - 1];
+  const std::optional<Claims::Claim> claim = only_own ? pass.claim_own(worker) : pass.claim(worker);
+  if (!claim) return false;
+  // Another worker may have it in another pass. The parts have no source in common, and so no row.
+  std::atomic<std::uint8_t>& claimed = pieces_[claim->owner].claimed_parts[claim->piece];
+  const auto end = static_cast<std::uint8_t>(parts.size());
+  std::uint8_t first = claimed.load(std::memory_order_relaxed);
+  while (first < end && !claimed.compare_exchange_weak(first, end, std::memory_order_relaxed)) continue;
+  if (first < end)
+    read_piece(worker, pieces_[claim->owner].early[claim->piece], parts.subspan(first), reader);
+  return true;
+}
+
+bool BlockReader::read_late_piece(Worker worker, bool only_own, Deliverer& reader) {
+  const std::optional<Claims::Claim> claim =
+      only_own ? late_claims_.claim_own(worker) : late_claims_.claim(worker);
+  if (claim) read_piece(worker, pieces_[claim->owner].late[claim->piece], workers_[worker].earlier, reader);
+  return claim.has_value();
+}
+
+bool BlockReader::read_early_pieces(Worker worker, Deliverer& reader) {
+  unsigned pieces = 0;
+  while (pieces < early_pieces_between_polls && read_early_piece(worker, false, reader)) ++pieces;
+  return pieces > 0;
+}
+
+void BlockReader::read_piece(Worker worker, const Piece& piece, std::span<const NumberedSpikes> parts,
                              Deliverer& reader) {
-  if (spikes.all().empty()) return;
   PerWorker& own = workers_[worker];
   const bool is_traced = has_trace(network_.stores()[piece.type].type());
   own.arrivals.clear();
@@ -137,16 +181,18 @@ void BlockReader::read_piece(Worker worker, const Piece& piece, const NumberedSp
     own.arrivals.clear();
   };
   for (const RowIndex& index : piece.indices) {
-    std::span<const Spike> rest = spikes.of({std::max(piece.sources.first, index.sources().first),
-                                             std::min(piece.sources.end, index.sources().end)});
-    while (!rest.empty()) {
-      const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
-      end = index.look_up(rest.first(some), own.arrivals.size(), end);
-      if (is_traced)
-        traces_.append(worker, network_.row_types().whole_of(piece.type), spikes, rest.first(some),
-                       own.arrivals);
-      rest = rest.subspan(some);
-      if (!rest.empty()) pass_on();
+    const SourceRange sources = {std::max(piece.sources.first, index.sources().first),
+                                 std::min(piece.sources.end, index.sources().end)};
+    for (const NumberedSpikes& spikes : parts) {
+      for (std::span<const Spike> rest = spikes.of(sources); !rest.empty();) {
+        const std::size_t some = std::min<std::size_t>(rest.size(), own.rows.data() + rows_at_once - end);
+        end = index.look_up(rest.first(some), own.arrivals.size(), end);
+        if (is_traced)
+          traces_.append(worker, network_.row_types().whole_of(piece.type), spikes, rest.first(some),
+                         own.arrivals);
+        rest = rest.subspan(some);
+        if (!rest.empty()) pass_on();
+      }
     }
   }
   pass_on();

@@ -3,6 +3,10 @@
 // A block's feeds are cut into *pieces* of about equal work. A worker takes those of its own blocks, and then
 // any that are left, so a block whose area bursts is read by many. A piece is *late* if all its delays are
 // two intervals or more. The next update cannot need it, so it is read during the next exchange.
+//
+// While a process waits for its last frames, it reads the early pieces for the *parts* of the spikes that
+// have come. Each new part begins a new pass over the pieces, and whoever claims one reads all parts that it
+// still lacks. So a process that never waits makes one pass. See journal/parts-of-pulled-spikes.md.
 #pragma once
 
 #include "simulator/engine/delivery/deliverer.hpp"
@@ -16,14 +20,11 @@ class BlockReader {
   BlockReader(Network& network, const DeliveryLimits& limits);
 
   /// Before each read() or read_late(), while no worker is in one.
-  void offer(Worker worker) {
-    early_.claims.offer(worker, early_.pieces[worker].size());
-    late_.claims.offer(worker, late_.pieces[worker].size());
-  }
+  void offer(Worker worker);
   /// Called by all workers, after their contributions. Returns the time spent in the exchange.
   Duration read(Worker worker, Deliverer& reader);
-  /// Those of the worker's last read().
-  const PulledSpikes& pulled(Worker worker) const { return workers_[worker].earlier; }
+  /// The parts of the worker's last read(). None is empty.
+  std::span<const NumberedSpikes> pulled(Worker worker) const { return workers_[worker].earlier; }
   /// Called by all workers, for the late pieces that would wait for the next exchange.
   void read_late(Worker worker, Deliverer& reader);
   /// Forgets those.
@@ -40,28 +41,36 @@ class BlockReader {
     Step max_delay;
     std::optional<Interval> kept_delays;  ///< Set if Network::keeps_rows().
   };
-  struct Pieces {
-    explicit Pieces(Worker workers) : pieces(workers), claims(workers, true) {}
-    /// Null if none is left.
-    const Piece* claim(Worker worker, bool only_own);
-
-    std::vector<std::vector<Piece>> pieces;  ///< By worker.
-    Claims claims;
+  /// One worker's.
+  struct alignas(64) Pieces {
+    std::vector<Piece> early;
+    std::vector<Piece> late;
+    std::vector<std::atomic<std::uint8_t>> claimed_parts;  ///< By early piece, in this exchange.
   };
   struct alignas(64) PerWorker {
-    NumberedSpikes earlier;
+    std::uint64_t exchanges = 0;
+    std::vector<NumberedSpikes> earlier;  // the parts of the last exchange
+    std::vector<NumberedSpikes> latest;   // those of this one so far
     std::vector<RowSpike> rows;
     std::vector<Arrival> arrivals;  // of all spikes that were looked up for those
     std::uint64_t deliveries = 0;
   };
 
   std::vector<Piece> cut(std::uint32_t block, double work_per_piece) const;
-  void read_piece(Worker worker, const Piece& piece, const NumberedSpikes& spikes, Deliverer& reader);
+  void add_part(Worker worker, const PulledSpikes& part);
+  /// These two return false if no piece is left to claim.
+  bool read_early_piece(Worker worker, bool only_own, Deliverer& reader);
+  bool read_late_piece(Worker worker, bool only_own, Deliverer& reader);
+  /// For about as long as one piece takes with all spikes. False if there was nothing to read.
+  bool read_early_pieces(Worker worker, Deliverer& reader);
+  void read_piece(Worker worker, const Piece& piece, std::span<const NumberedSpikes> parts,
+                  Deliverer& reader);
 
   Network& network_;
   std::vector<PerWorker> workers_;
-  Pieces early_;
-  Pieces late_;
+  std::vector<Pieces> pieces_;
+  std::vector<Claims> passes_;  // over the early pieces, by the last part that each reads
+  Claims late_claims_;
   PulledTraces traces_;
 };
 

@@ -19,10 +19,10 @@ PulledTraces::PulledTraces(Network& network)
       for (SourceId size = 0; rest.first < rest.end; rest.first += size, traces += size) {
         size = std::min(sources_per_section, rest.end - rest.first);
         sections_.push_back({type, {rest.first, rest.first + size}, traces});
-        passed_.emplace_back();
       }
     }
   }
+  passed_.resize(PulledSpikes::most_parts * sections_.size());
 }
 
 void PulledTraces::pass_own(Worker worker, const NumberedSpikes& spikes) {
@@ -39,7 +39,7 @@ void PulledTraces::append(Worker worker, SynapseType type, const NumberedSpikes&
         std::ranges::upper_bound(sections_, std::pair(type, some.front().source), {}, end_of) -
         sections_.begin();
     pass_once(worker, section, spikes);
-    const Passed& passed = passed_[section];
+    const Passed& passed = passed_of(spikes.part, section);
     std::span found = std::span(passed.arrivals[turn]).subspan(some.data() - passed.first_spikes[turn]);
     found = found.first(std::min(found.size(), some.size()));
     // Mostly another core has written them.
@@ -50,12 +50,11 @@ void PulledTraces::append(Worker worker, SynapseType type, const NumberedSpikes&
 }
 
 void PulledTraces::clear(Worker worker) {
-  for (std::size_t section = worker; section < sections_.size(); section += workers_.size())
-    passed_[section].exchange = 0;
+  for (std::size_t nth = worker; nth < passed_.size(); nth += workers_.size()) passed_[nth].exchange = 0;
 }
 
 void PulledTraces::pass_once(Worker worker, std::size_t section, const NumberedSpikes& spikes) {
-  Passed& passed = passed_[section];
+  Passed& passed = passed_of(spikes.part, section);
   // A mutex would sleep for far longer than it is held.
   for (;;) {
     if (passed.exchange >= spikes.exchange) return;

@@ -13,6 +13,7 @@ namespace spikemux::sim {
 
 struct NumberedSpikes : PulledSpikes {
   std::uint64_t exchange = 0;  ///< Counted from 1.
+  std::size_t part = 0;        ///< Of that exchange.
 };
 
 /// All workers may call it at once. It keeps the arrivals of the last two exchanges.
@@ -20,7 +21,7 @@ class PulledTraces {
  public:
   explicit PulledTraces(Network& network);
 
-  /// Each worker calls it for every exchange, so that no trace misses a spike.
+  /// Each worker calls it for every part, so that no trace misses a spike.
   void pass_own(Worker worker, const NumberedSpikes& spikes);
   /// Appends the arrivals of `some`, which are consecutive ones of `spikes` from one feed's sources.
   void append(Worker worker, SynapseType type, const NumberedSpikes& spikes, std::span<const Spike> some,
@@ -48,11 +49,14 @@ class PulledTraces {
     TraceBatch batch;
   };
 
+  Passed& passed_of(std::size_t part, std::size_t section) {
+    return passed_[part * sections_.size() + section];
+  }
   void pass_once(Worker worker, std::size_t section, const NumberedSpikes& spikes);
 
   Network& network_;
   std::vector<Section> sections_;  // by type and then by source
-  std::deque<Passed> passed_;      // by section
+  std::deque<Passed> passed_;      // by part and then by section
   std::vector<PerWorker> workers_;
 };
 

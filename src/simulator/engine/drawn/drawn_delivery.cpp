@@ -122,7 +122,7 @@ void DrawnDelivery::offer(Worker worker) {
   claims_.offer(worker, workers_[worker]->jobs.size());
 }
 
-void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
+void DrawnDelivery::deliver(Worker worker, std::span<const NumberedSpikes> parts) {
   workers_[worker]->lends_rings.store(claims_blocks_, std::memory_order_release);
   while (const std::optional<Claims::Claim> claim = claims_.claim(worker)) {
     const PerWorker& home = *workers_[claim->owner];
@@ -131,8 +131,10 @@ void DrawnDelivery::deliver(Worker worker, const PulledSpikes& spikes) {
     if (job.next_tile) {
       workers_[worker]->next_ring.begin_block(input_[0].ring_for(ring_owner, *job.next_tile, 0));
     }
-    for (const Piece& piece : std::span(home.pieces).subspan(job.first, job.size))
-      draw(worker, ring_owner, piece, spikes.of(piece.sources), input_, true);
+    for (const Piece& piece : std::span(home.pieces).subspan(job.first, job.size)) {
+      for (const PulledSpikes& spikes : parts)
+        draw(worker, ring_owner, piece, spikes.of(piece.sources), input_, true);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "simulator/engine/delivery/pulled_traces.hpp"
 #include "simulator/engine/neurons/neurons.hpp"
 
 namespace spikemux::sim {
@@ -22,7 +23,7 @@ class DrawnDelivery {
   /// Before each deliver(), while no worker is in one.
   void offer(Worker worker);
   /// Called by all workers.
-  void deliver(Worker worker, const PulledSpikes& spikes);
+  void deliver(Worker worker, std::span<const NumberedSpikes> parts);
   /// As pass_again() does for stored synapses.
   void pass_again(Worker worker, std::span<const Volley> volleys, PortInputs& inputs);
   void forget_digest();

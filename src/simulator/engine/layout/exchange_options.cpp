@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "simulator/engine/drawn/drawn_layout.hpp"
 #include "simulator/engine/layout/input_geometry.hpp"
 #include "simulator/engine/layout/share.hpp"
 #include "simulator/model/projection_space.hpp"
@@ -127,7 +128,9 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .fewest_early_deliveries = options.fewest_early_deliveries,
           .handover_cost = handover_cost(process, synapses, delay_steps / std::max(1.0, connections),
                                          InputGrid(model), options.delivery),
-          .hubs = options.hubs};
+          .hubs = options.hubs,
+          // Drawing waits for the last spike, and is slower in several passes.
+          .pulls_in_parts = !has_drawn_synapses(model)};
 }
 
 }  // namespace spikemux::sim
