@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <limits>
 
+#include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/engine/state/modulated_synapses.hpp"
 #include "simulator/synapses/individual.hpp"
 
@@ -56,6 +57,55 @@ std::vector<std::vector<Candidate>> candidates_of(const Model& model, std::span<
   return by_population;
 }
 
+/// The neurons to which some rows can lead: those of a block, a worker or the process.
+class Targets {
+ public:
+  explicit Targets(std::span<const SourceId> neurons = {}) : neurons_(neurons) {
+    if (neurons.empty()) return;
+    ids_ = std::ranges::minmax(neurons);
+    if (neurons.size() > most_sorted) return;
+    for (const SourceId neuron : neurons) lots_.push_back(lot_of(0, neuron));
+    std::ranges::sort(lots_);
+  }
+
+  std::span<const SourceId> neurons() const { return neurons_; }
+  bool may_meet(NeuronRange range) const {
+    return range.first <= ids_.max && ids_.min < range.first + range.size;
+  }
+  /// False only if the source's lots with all of them are higher. Most rows of a large model are then not
+  /// read.
+  bool may_have_lot(SourceId source, std::uint64_t last_lot) const {
+    if (lots_.empty() || last_lot / 2 > UINT64_MAX / lots_.size()) return true;
+    const std::uint64_t own = lot_of(source, 0);
+    const auto lowest = std::ranges::lower_bound(lots_, -own);  // The sum wraps around.
+    return own + (lowest != lots_.end() ? *lowest : lots_.front()) <= last_lot;
+  }
+
+ private:
+  static constexpr std::size_t most_sorted = 1 << 12;
+
+  std::span<const SourceId> neurons_;
+  std::ranges::minmax_result<SourceId> ids_{};
+  std::vector<std::uint64_t> lots_;  // with source 0, ascending
+};
+
+/// Calls visit(i, address, lot) for those of a row's synapses whose lots are not higher.
+template <class Visit>
+void find_lots(const SynapseStore& store, const Row& row, std::span<const SourceId> targets,
+               std::uint64_t last_lot, Visit visit) {
+  constexpr std::size_t lead_bytes = 2048;
+  const AddressFormat format = store.format();
+  const std::size_t stride = store.record_bytes();
+  const std::byte* record = store.record(row.first);
+  for (std::uint32_t i = 0, count = row.count, source = row.source; i < count; ++i, record += stride) {
+    prefetch(record + lead_bytes);
+    const auto address = load_unaligned<std::uint32_t>(record);
+    if (const std::uint64_t lot = lot_of(source, targets[format.target_of(address)]); lot <= last_lot)
+        [[unlikely]]
+      visit(i, address, lot);
+  }
+}
+
 /// The magnitudes between which a type's weights stay.
 struct Strengths {
   explicit Strengths(const SynapseTypeSpec& type) {
@@ -85,25 +135,44 @@ WeightProbes::WeightProbes(Network& network, Workers& workers)
   const std::span<const SourceId> neurons = network.share().neurons();
   const auto search = [&](Worker worker, SynapseType row_type,
                           std::span<const std::vector<Candidate>> by_source) {
-    DeliveryBatch batch;
+    const SynapseStore& store = network.stores()[row_type];
+    const AddressFormat format = store.format();
+    const bool is_of_blocks = network.blocks() != nullptr && !network.row_types().is_pooled(row_type);
+    const std::size_t most_targets =
+        is_of_blocks ? network.placement().block_size() : std::size_t{1} << format.target_bits;
+    // These change only with the block, or with the sources' population.
+    Targets targets;
+    NeuronRange sources;
+    std::vector<Candidate> candidates;
+    std::uint64_t last_lot = 0;
     network.for_own_rows(worker, row_type, [&](const Row& row) {
-      const std::vector<Candidate>& candidates = by_source[find_population(model.populations, row.source)];
-      if (candidates.empty()) return;
-      const std::uint64_t last_lot = std::ranges::max(candidates, {}, &Candidate::last_lot).last_lot;
       const RowSpike whole{row};
-      network.unpack(worker, row_type, {&whole, 1}, batch);
-      for (std::size_t i = 0; i < batch.size; ++i) {
-        const SourceId target = neurons[batch.positions[i]];
-        const std::uint64_t lot = lot_of(row.source, target);
-        if (lot > last_lot) continue;
-        for (const Candidate each : candidates) {
-          const WeightGroup& group = groups_[each.group];
-          if (lot > each.last_lot || !group.sources.contains(row.source) || !group.targets.contains(target))
-            continue;
-          probes_[worker].push_back({row.first + i, &network.trace_of(row_type, row), batch.positions[i],
-                                     batch.delays[i], each.group, row_type});
-        }
+      const std::uint32_t first = network.first_target(worker, row_type, {&whole, 1});
+      if (targets.neurons().data() != &neurons[first]) {
+        targets = Targets(neurons.subspan(first, std::min(neurons.size() - first, most_targets)));
+        sources = {};
       }
+      if (!sources.contains(row.source)) {
+        const std::size_t population = find_population(model.populations, row.source);
+        sources = model.populations[population].neurons;
+        candidates = by_source[population];
+        std::erase_if(candidates,
+                      [&](Candidate each) { return !targets.may_meet(groups_[each.group].targets); });
+        last_lot = candidates.empty() ? 0 : std::ranges::max(candidates, {}, &Candidate::last_lot).last_lot;
+      }
+      if (candidates.empty() || !targets.may_have_lot(row.source, last_lot)) return;
+      find_lots(store, row, targets.neurons(), last_lot,
+                [&](Slot i, std::uint32_t address, std::uint64_t lot) {
+                  const std::uint32_t position = first + format.target_of(address);
+                  for (const Candidate each : candidates) {
+                    const WeightGroup& group = groups_[each.group];
+                    if (lot > each.last_lot || !group.sources.contains(row.source) ||
+                        !group.targets.contains(neurons[position]))
+                      continue;
+                    probes_[worker].push_back({row.first + i, &network.trace_of(row_type, row), position,
+                                               format.delay_of(address), each.group, row_type});
+                  }
+                });
     });
   };
   for (std::size_t type = 0; type < model.synapse_types.size(); ++type) {

@@ -10,7 +10,7 @@ class SpikeHistory;
 
 class WeightProbes {
  public:
-  /// Reads all learning rows. Keeps both references.
+  /// Reads the learning rows that may have a probe. Keeps both references.
   WeightProbes(Network& network, Workers& workers);
 
   /// Collective. No delivery may be under way. `history` is null only if nothing learns.
