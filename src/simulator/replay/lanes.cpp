@@ -1,6 +1,5 @@
 #include "simulator/numerics/interleave_chains.hpp"
 //
-#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/replay/lanes.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -61,32 +60,36 @@ struct Gaps {
   Numbers ends;
 };
 
+/// A bit for each lane.
+class LaneBits {
+ public:
+  /// Both for the vector from the i-th lane on.
+  HWY_INLINE void set(std::size_t i, Which which) { words_[i / width] = static_cast<std::uint16_t>(bits_of(ints, which, width)); }
+  HWY_INLINE ChosenDoubles of(std::size_t i, std::size_t half) const { return ChosenDoubles(words_[i / width] >> half * half_width); }
+
+ private:
+  std::array<std::uint16_t, Lanes::capacity / width> words_;
+};
+
 /// What one pass of a turn leaves for the next.
 struct alignas(line_bytes) Turn {
-  /// By lane: the spikes that begin and end the source's gap. The first keeps its Lanes::last_gap.
+  /// By lane: the source's gap. Its start is as it was read, and its end less the delay.
+  Lanes::Array<GapPlace> sources;
   Lanes::Array<std::int32_t> marked_starts;
   Lanes::Array<std::int32_t> source_ends;
-  Lanes::Array<GapPlace> sources;
+  Lanes::Array<double> source_traces;
   /// By lane: the target's trace, and the steps in which it falls until the source's spike.
   Lanes::Array<double> target_traces;
   Lanes::Array<std::int32_t> target_ages;
 
-  /// For the lanes that potentiate, side by side: the source's trace, and the steps in which it falls.
-  Lanes::Array<double> gains;
+  /// Only for the lanes that are `packed`, side by side. Those are the steps in which the source's trace falls.
   Lanes::Array<std::int32_t> ages;
-  Lanes::Array<double> weights;
-  Lanes::Array<GapPlace> targets;  ///< Only for a DeclaredRule.
+  /// For pair STDP: first the weight, and then the factor by which the source's trace gives its term.
+  Lanes::Array<double> factors;
 
-  /// A bit for each of a vector's lanes.
-  std::array<std::uint16_t, Lanes::capacity / width> potentiate;
-  std::array<std::uint16_t, Lanes::capacity / width> depress;
-
-  HWY_INLINE ChosenDoubles potentiating(std::size_t i, std::size_t half) const {
-    return ChosenDoubles(potentiate[i / width] >> half * half_width);
-  }
-  HWY_INLINE ChosenDoubles depressing(std::size_t i, std::size_t half) const {
-    return ChosenDoubles(depress[i / width] >> half * half_width);
-  }
+  LaneBits potentiate;  ///< Only where it differs from the next.
+  LaneBits packed;
+  LaneBits depress;
 };
 
 HWY_INLINE Numbers source_starts(Numbers marked, const Lanes& lanes, std::size_t i) {
@@ -127,15 +130,23 @@ HWY_NOINLINE void skip_unpaired(const ReplayTargets& targets, const Turn& turn, 
   }
 }
 
-/// Reads the sources' gaps, and moves the targets on whose spikes are due. Of those, it packs the lanes that
-/// choose(i, sources, starts, bits of the due, bits of those beyond the horizon) returns. Returns their
-/// number.
-template <class Choose>
-HWY_NOINLINE std::size_t move_targets_on(const ReplayTargets& targets, Step horizon, Lanes& lanes, Turn& turn,
-                                         Choose choose) {
-  const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(horizon));
+/// The lanes of one vector, before their targets move on.
+struct AtTargetSpikes {
+  std::size_t first;
+  std::size_t packed;  ///< So many of the earlier lanes are.
+  const V* source_traces;
+  Numbers source_starts;
+  Which is_due;
+  Which is_beyond;  ///< The horizon.
+};
+
+/// Reads the sources' gaps, and moves the targets on whose spikes are due. pack(AtTargetSpikes) chooses some of
+/// those. Returns their number.
+template <class Pack>
+HWY_NOINLINE std::size_t move_targets_on(const ReplayTargets& targets, Lanes& lanes, Turn& turn, Pack pack) {
+  const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(lanes.horizon));
   // A short way is quicker in turns.
-  const Numbers long_way = hn::Set(ints, static_cast<std::int32_t>(std::min(2 * horizon, max_step)));
+  const Numbers long_way = hn::Set(ints, static_cast<std::int32_t>(std::min(2 * lanes.horizon, max_step)));
   const Gap* const source_gaps = lanes.source_gaps;
   std::size_t packed = 0;
   for (std::size_t i = 0, size = lanes.size; i < size; i += width) {
@@ -146,53 +157,62 @@ HWY_NOINLINE std::size_t move_targets_on(const ReplayTargets& targets, Step hori
     const Numbers ages = steps - starts;
     hn::Store(sources.starts, ints, &turn.marked_starts[i]);
     hn::Store(ends, ints, &turn.source_ends[i]);
+    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+      hn::Store(sources.traces[half], d, &turn.source_traces[at]);
+    });
     const Which is_due = hn::Not(hn::Gt(steps, ends));
     const Which is_beyond = hn::Gt(ages, reach);
 
-    const Which is_chosen = choose(i, packed, sources, starts, is_due, is_beyond);
-    const std::uint32_t chosen = bits_of(ints, is_chosen, width);
-    turn.potentiate[i / width] = static_cast<std::uint16_t>(chosen);
-    ChosenInts(ints, is_chosen).store(ages, &turn.ages[packed]);
-    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-      const ChosenDoubles some(chosen >> half * half_width);
-      some.store(sources.traces[half], &turn.gains[packed]);
-      some.store(hn::Load(d, &lanes.weights[at]), &turn.weights[packed]);
-      packed += some.count();
-    });
+    const Which is_packed = pack(AtTargetSpikes{i, packed, sources.traces, starts, is_due, is_beyond});
+    turn.packed.set(i, is_packed);
+    const ChosenInts chosen(ints, is_packed);
+    chosen.store(ages, &turn.ages[packed]);
+    packed += chosen.count();
 
     move_on(is_due, lanes.targets, i);
-    const Which is_far = hn::And(hn::And(is_due, is_beyond), hn::Gt(ends - steps, long_way));
+    const Which is_far = hn::And(is_beyond, hn::Gt(ends - steps, long_way));
     if (HWY_UNLIKELY(!hn::AllFalse(ints, is_far)))
-      skip_unpaired(targets, turn, i, bits_of(ints, is_far, width), lanes);
+      skip_unpaired(targets, turn, i, bits_of(ints, hn::And(is_due, is_far), width), lanes);
   }
-  // The last vector must have no numbers that are slow.
   hn::StoreU(hn::Zero(ints), ints, &turn.ages[packed]);
-  hn::StoreU(hn::Zero(d), d, &turn.gains[packed]);
-  hn::StoreU(hn::Set(d, 1), d, &turn.weights[packed]);
   return packed;
 }
 
-/// Leaves the raised weights in the `turn`.
+/// Writes values(half, first lane) of the chosen lanes from `to` on, and then anything.
+template <class Values>
+HWY_INLINE void pack_doubles(Which chosen, std::size_t i, double* to, Values values) {
+  const std::uint32_t bits = bits_of(ints, chosen, width);
+  for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+    const ChosenDoubles some(bits >> half * half_width);
+    some.store(values(half, at), to);
+    to += some.count();
+  });
+}
+
+HWY_INLINE void pack_doubles(Which chosen, std::size_t i, double* to, const Lanes::Array<double>& values) {
+  pack_doubles(chosen, i, to, [&](std::size_t, std::size_t at) SPIKEMUX_INLINE_LAMBDA { return hn::Load(d, &values[at]); });
+}
+
+/// Works out the turn's factors.
 template <class Synapse>
-HWY_NOINLINE void potentiate(const Synapse& synapse, double step_ms, Step horizon,
-                             const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
-  // Even a spike that does not pair brings a weight within its bound.
-  const std::size_t size = move_targets_on(
-      targets, horizon, lanes, turn,
-      [](std::size_t, std::size_t, const Gaps&, Numbers, Which is_due, Which is_beyond)
-          SPIKEMUX_INLINE_LAMBDA { return Synapse::is_bounded ? is_due : hn::AndNot(is_beyond, is_due); });
+HWY_NOINLINE void potentiate(const Synapse& synapse, const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
+  const std::size_t size = move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
+    const Which pairs = hn::AndNot(at.is_beyond, at.is_due);
+    if constexpr (Synapse::is_bounded) {
+      // Even a spike that does not pair brings a weight within its bound.
+      turn.potentiate.set(at.first, at.is_due);
+    } else {
+      pack_doubles(pairs, at.first, &turn.factors[at.packed], lanes.weights);
+    }
+    return pairs;
+  });
+  hn::StoreU(hn::Set(d, 1), d, &turn.factors[size]);
   const WeightRule<Synapse, stdp::Doubles> rule(synapse);
-  const V source_exponent = hn::Set(d, trace_exponent(step_ms, synapse.tau_plus));
-  alignas(line_bytes) Lanes::Array<double> exponents;
-  fill_vectors(exponents.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return rule.log_scale(hn::Load(d, &turn.weights[i])) + load_as_doubles(&turn.ages[i]) * source_exponent;
+  const V source_exponent = hn::Set(d, lanes.source_exponent);
+  fill_vectors(turn.factors.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return rule.log_scale(hn::Load(d, &turn.factors[i])) + load_as_doubles(&turn.ages[i]) * source_exponent;
   });
-  fill_vectors(turn.weights.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    V gain = hn::Load(d, &turn.gains[i]);
-    if constexpr (Synapse::is_bounded)
-      gain = hn::IfThenElseZero(hn::Le(load_as_doubles(&turn.ages[i]), hn::Set(d, horizon)), gain);
-    return rule.raised(hn::Load(d, &turn.weights[i]), decayed(d, gain, hn::Load(d, &exponents[i])));
-  });
+  fill_vectors(turn.factors.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return short_exp2(d, hn::Load(d, &turn.factors[i])); });
 }
 
 /// Whether the target's gap began with a spike after the source's last.
@@ -211,54 +231,45 @@ HWY_INLINE void store_bits(V values, std::uint64_t* to) {
 }
 
 /// Leaves the raised weights in the lanes' columns.
-HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, double /*step_ms*/, Step horizon,
-                             const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
+HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
   RuleColumns& columns = lanes.columns;
-  alignas(line_bytes) Lanes::Array<double> paired;
-  const auto choose = [&](std::size_t i, std::size_t packed, const Gaps& sources, Numbers starts,
-                          Which is_due, Which /*is_beyond*/) SPIKEMUX_INLINE_LAMBDA {
-    V has_no_trace[halves];
-    for (std::size_t half = 0; half < halves; ++half)
-      has_no_trace[half] = hn::VecFromMask(d, hn::Eq(sources.traces[half], hn::Zero(d)));
+  alignas(line_bytes) Lanes::Array<double> paired, gains;
+  alignas(line_bytes) Lanes::Array<std::int32_t> places;
+  const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(lanes.horizon));
+  const std::size_t size = move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
+    const auto is_zero = [&](std::size_t half) SPIKEMUX_INLINE_LAMBDA { return hn::VecFromMask(d, hn::Eq(at.source_traces[half], hn::Zero(d))); };
     Numbers never_pairs, same;
-    split_halves(ints, has_no_trace[0], has_no_trace[halves - 1], never_pairs, same);
+    split_halves(ints, is_zero(0), is_zero(halves - 1), never_pairs, same);
     // One call stands for all spikes that do not pair.
-    const Which is_later = has_paired(starts, lanes, i);
-    const Which was_beyond = hn::Gt(numbers_at(lanes.target_starts, i) - starts,
-                                    hn::Set(ints, static_cast<std::int32_t>(horizon)));
-    const Which is_chosen =
-        hn::AndNot(hn::And(is_later, hn::Or(was_beyond, hn::MaskFromVec(never_pairs))), is_due);
-    ChosenInts(ints, is_chosen)
-        .store(numbers_at(lanes.targets, i), reinterpret_cast<std::int32_t*>(&turn.targets[packed]));
-    const std::uint32_t chosen = bits_of(ints, is_chosen, width), later = bits_of(ints, is_later, width);
-    for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-      const ChosenDoubles some(chosen >> half * half_width);
-      some.store(hn::Load(d, &lanes.owns[at]), &columns.owns[packed]);
-      some.store(ones_in(ChosenDoubles(later >> half * half_width)), &paired[packed]);
-      packed += some.count();
+    const Which is_later = has_paired(at.source_starts, lanes, at.first);
+    const Which was_beyond = hn::Gt(numbers_at(lanes.target_starts, at.first) - at.source_starts, reach);
+    const Which chosen = hn::AndNot(hn::And(is_later, hn::Or(was_beyond, hn::MaskFromVec(never_pairs))), at.is_due);
+    ChosenInts(ints, chosen).store(numbers_at(lanes.targets, at.first), &places[at.packed]);
+    pack_doubles(chosen, at.first, &columns.weights[at.packed], lanes.weights);
+    pack_doubles(chosen, at.first, &columns.owns[at.packed], lanes.owns);
+    pack_doubles(chosen, at.first, &gains[at.packed], turn.source_traces);
+    pack_doubles(chosen, at.first, &paired[at.packed], [later = bits_of(ints, is_later, width)](std::size_t half, std::size_t) SPIKEMUX_INLINE_LAMBDA {
+      return ones_in(ChosenDoubles(later >> half * half_width));
     });
-    return is_chosen;
-  };
-  const std::size_t size = move_targets_on(targets, horizon, lanes, turn, choose);
-  std::fill_n(&turn.targets[size], half_width, 0);
+    return chosen;
+  });
+  hn::StoreU(hn::Zero(ints), ints, &places[size]);
   hn::StoreU(hn::Zero(d), d, &paired[size]);
+  hn::StoreU(hn::Zero(d), d, &gains[size]);
 
-  const auto pairs = [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return hn::And(hn::Le(load_as_doubles(&turn.ages[i]), hn::Set(d, horizon)),
-                   hn::Ne(hn::Load(d, &turn.gains[i]), hn::Zero(d)));
+  const auto pairs = [&, horizon = hn::Set(d, lanes.horizon)](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return hn::And(hn::Le(load_as_doubles(&turn.ages[i]), horizon), hn::Ne(hn::Load(d, &gains[i]), hn::Zero(d)));
   };
   const bool has_slow_target = lanes.rule->state.has_slow_target;
   for (std::size_t i = 0; i < size; i += half_width) {
-    hn::Store(hn::Load(d, &turn.weights[i]), d, &columns.weights[i]);
     store_bits(hn::Load(d, &paired[i]), &columns.has_paired[i]);
-    const auto slow_at = [&](std::size_t lane) { return targets.slow_trace(turn.targets[i + lane]); };
+    const auto slow_at = [&](std::size_t lane) { return targets.slow_trace(static_cast<GapPlace>(places[i + lane])); };
     const V slow = has_slow_target ? load_scattered(d, slow_at) : hn::Zero(d);
     hn::Store(hn::IfThenElseZero(pairs(i), slow), d, &columns.slow_target_traces[i]);
   }
-  const V exponent = hn::Set(d, lanes.rule->source_exponent);
+  const V exponent = hn::Set(d, lanes.source_exponent);
   fill_vectors(columns.source_traces.values.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return decayed(d, hn::IfThenElseZero(pairs(i), hn::Load(d, &turn.gains[i])),
-                   load_as_doubles(&turn.ages[i]) * exponent);
+    return decayed(d, hn::IfThenElseZero(pairs(i), hn::Load(d, &gains[i])), load_as_doubles(&turn.ages[i]) * exponent);
   });
   columns.pass_target_spikes(type, size);
 }
@@ -271,14 +282,13 @@ HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, const Lanes& la
     const std::size_t i = first + std::countr_zero(which);
     const Gap* gap = targets.gap(lanes.targets[i]);
     // The nearest spike's trace is at most 1 once it has fallen, so nothing cuts it again.
-    turn.target_traces[i] = lanes.rule != nullptr && lanes.rule->state.target == Counting::nearest
-                                ? targets.trace_at(lanes.positions[i], gap, gap->start, Counting::nearest)
-                                : targets.trace_before(lanes.targets[i]);
+    turn.target_traces[i] = targets.trace_at(lanes.positions[i], gap, gap->start, lanes.rule != nullptr ? lanes.rule->state.target : Counting::all);
   }
 }
 
 /// Reads the targets' gaps, and moves the sources on whose spikes are due. The lanes that pass their last one
 /// become vacant. No age is above `oldest`.
+template <bool is_declared>
 HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t oldest, Lanes& lanes,
                                   Turn& turn) {
   constexpr hn::RebindToUnsigned<stdp::Ints> unsigned_ints;
@@ -288,7 +298,10 @@ HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t ol
   Numbers numbers = hn::Iota(ints, 0);
   for (std::size_t i = 0; i < size; i += width, numbers += hn::Set(ints, width)) {
     const Gaps gaps(target_gaps, &lanes.targets[i]);
-    hn::Store(gaps.starts, ints, &lanes.target_starts[i]);
+    if constexpr (is_declared) {
+hn::Store(gaps.starts, ints, &lanes.target_starts[i]);
+hn::Store(numbers_at(lanes.sources, i), ints, reinterpret_cast<std::int32_t*>(&turn.sources[i]));
+}
     hn::Store(gaps.ends, ints, &lanes.target_ends[i]);
     for_halves(i, [&](std::size_t half, std::size_t at)
                       SPIKEMUX_INLINE_LAMBDA { hn::Store(gaps.traces[half], d, &turn.target_traces[at]); });
@@ -296,10 +309,9 @@ HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t ol
     // Only the gap before a target's first spike, whose trace is 0, may start later.
     const auto ages =
         hn::Min(hn::BitCast(unsigned_ints, steps - gaps.starts), hn::Set(unsigned_ints, oldest));
-    hn::Store(hn::BitCast(ints, ages), ints, &turn.target_ages[i]);
     const Which is_due = hn::Lt(steps, gaps.ends);
-    turn.depress[i / width] = static_cast<std::uint16_t>(bits_of(ints, is_due, width));
-    hn::Store(numbers_at(lanes.sources, i), ints, reinterpret_cast<std::int32_t*>(&turn.sources[i]));
+    hn::Store(hn::IfThenElseZero(is_due, hn::BitCast(ints, ages)), ints, &turn.target_ages[i]);
+    turn.depress.set(i, is_due);
     move_on(is_due, lanes.sources, i);
     const ChosenInts done(ints, hn::And(is_due, hn::Lt(numbers_at(turn.marked_starts, i), hn::Zero(ints))));
     done.store(numbers, &lanes.vacant[vacancies]);
@@ -311,19 +323,22 @@ HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t ol
   lanes.vacancies = vacancies;
 }
 
-/// Both put the raised weights back first. decay(i) gives the factor by which the targets' traces have
+/// Both first end the potentiation. decay(i) gives the factor by which the targets' traces have
 /// fallen, from the i-th lane on.
 template <class Synapse, class Decay>
 HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, const Turn& turn, Decay decay) {
   const WeightRule<Synapse, stdp::Doubles> rule(synapse);
-  const double* raised = turn.weights.data();
+  const double* factors = turn.factors.data();
   for (std::size_t i = 0, size = lanes.size; i < size; i += width) {
     for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-      const ChosenDoubles some = turn.potentiating(i, half);
-      const V weight = some.load(raised, hn::Load(d, &lanes.weights[at]));
-      raised += some.count();
-      const V lowered = rule.lowered(weight, hn::Load(d, &turn.target_traces[at]) * decay(at));
-      hn::Store(hn::IfThenElse(turn.depressing(i, half).mask(), lowered, weight), d, &lanes.weights[at]);
+      const ChosenDoubles pairing = turn.packed.of(i, half);
+      V term = hn::Load(d, &turn.source_traces[at]) * pairing.load(factors, hn::Zero(d));
+      factors += pairing.count();
+      if constexpr (Synapse::is_bounded) term = hn::IfThenElseZero(pairing.mask(), term);
+      V weight = hn::Load(d, &lanes.weights[at]);
+      weight = hn::IfThenElse((Synapse::is_bounded ? turn.potentiate.of(i, half) : pairing).mask(), rule.raised(weight, term), weight);
+const V lowered = rule.lowered(weight, hn::Load(d, &turn.target_traces[at]) * decay(at));
+      hn::Store(hn::IfThenElse(turn.depress.of(i, half).mask(), lowered, weight), d, &lanes.weights[at]);
     });
   }
 }
@@ -334,7 +349,7 @@ HWY_NOINLINE void depress(const SynapseTypeSpec& type, Lanes& lanes, const Turn&
   const std::size_t size = lanes.size;
   for (std::size_t i = 0, packed = 0; i < size; i += width) {
     for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-      const ChosenDoubles some = turn.potentiating(i, half);
+      const ChosenDoubles some = turn.packed.of(i, half);
       hn::Store(some.load(&columns.weights[packed], hn::Load(d, &lanes.weights[at])), d, &lanes.weights[at]);
       hn::Store(some.load(&columns.owns[packed], hn::Load(d, &lanes.owns[at])), d, &lanes.owns[at]);
       packed += some.count();
@@ -362,7 +377,7 @@ HWY_NOINLINE void depress(const SynapseTypeSpec& type, Lanes& lanes, const Turn&
   columns.pass_source_spikes(type, size);
   for (std::size_t i = 0; i < size; i += width) {
     for_halves(i, [&](std::size_t half, std::size_t at) SPIKEMUX_INLINE_LAMBDA {
-      const auto is_due = turn.depressing(i, half).mask();
+      const auto is_due = turn.depress.of(i, half).mask();
       hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.weights[at]), hn::Load(d, &lanes.weights[at])), d,
                 &lanes.weights[at]);
       hn::Store(hn::IfThenElse(is_due, hn::Load(d, &columns.owns[at]), hn::Load(d, &lanes.owns[at])), d,
@@ -379,12 +394,12 @@ void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
 
 /// `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
 template <class Synapse>
-void take_turn_by(const Synapse& synapse, double step_ms, Step horizon, const ReplayTargets& targets,
+void take_turn_by(const Synapse& synapse, const ReplayTargets& targets,
                   Lanes& lanes) {
   Turn turn;
-  potentiate(synapse, step_ms, horizon, targets, lanes, turn);
+  potentiate(synapse, targets, lanes, turn);
   const std::span<const double> decays = targets.decays();
-  move_sources_on(targets, decays.empty() ? max_step : static_cast<std::uint32_t>(decays.size() - 1), lanes,
+  move_sources_on<std::is_same_v<Synapse, SynapseTypeSpec>>(targets, decays.empty() ? max_step : static_cast<std::uint32_t>(decays.size() - 1), lanes,
                   turn);
   if (!decays.empty()) {
     depress(synapse, lanes, turn, [&turn, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
@@ -401,14 +416,14 @@ void take_turn_by(const Synapse& synapse, double step_ms, Step horizon, const Re
 }
 
 /// No lane is vacant.
-HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+HWY_NOINLINE void take_turn(SynapseType type, const ReplayTargets& targets, Lanes& lanes) {
   for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
   const ReplayedRounds& rounds = targets.rounds(type);
   if (rounds.any()) pass_due_rounds(rounds, lanes);
   visit_pair_stdp(targets.type(type), [&](const auto& synapse) {
-    take_turn_by(synapse, step_ms, stdp_horizon(synapse.tau_plus, step_ms), targets, lanes);
+    take_turn_by(synapse, targets, lanes);
   });
-  if (lanes.rule != nullptr) take_turn_by(targets.type(type), step_ms, lanes.rule->horizon, targets, lanes);
+  if (lanes.rule != nullptr) take_turn_by(targets.type(type), targets, lanes);
 
   const std::span leaving = std::span(lanes.vacant).first(lanes.vacancies);
   for (const std::int32_t i : leaving.first(rounds.any() ? leaving.size() : 0))
@@ -418,30 +433,45 @@ HWY_NOINLINE void take_turn(SynapseType type, double step_ms, const ReplayTarget
     own_after(*lanes.homes[i]).value = lanes.owns[i];
 }
 
-/// The target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
-HWY_INLINE GapPlace first_gap(const ReplayTargets& targets, const ReplayTargets::TargetGaps& target,
-                              const WaitingSynapse& synapse, const Gap* source) {
+/// The target's gap in which the synapse saw its source's last spike, if that began before all of
+/// TargetGaps::before.
+HWY_NOINLINE GapPlace early_gap(const ReplayTargets& targets, const WaitingSynapse& synapse, GapPlace latest) {
   // The first gap starts at 0, so the search ends there.
-  const auto seen =
-      std::max(0, (source->start & ~Lanes::last_gap) - static_cast<std::int32_t>(synapse.delay));
-  constexpr hn::CappedTag<std::int32_t, sizeof target / sizeof seen> some;
-  std::uint32_t later = 0;
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < target.before.size(); i += hn::Lanes(some)) {
-    const auto is_later = hn::Gt(hn::Load(some, &target.before[i]), hn::Set(some, seen));
-    later += hwy::PopCount(bits_of(some, is_later, std::min(hn::Lanes(some), target.before.size() - i)));
-  }
-  const GapPlace place = target.present - place_of_gap(later);
-  if (later < target.before.size()) [[likely]]
-    return place;
+  const std::int32_t seen = std::max(0, synapse.seen);
   // Most searches end soon, but not that of a source which has long been silent.
-  const Gap* gap = targets.gap(place);
+  const Gap* gap = targets.gap(latest);
   const Gap* const oldest = targets.gaps_of(synapse.target).data();
   constexpr std::ptrdiff_t near = 32;
-  if (gap - oldest > near && gap[-near].end > seen)
-    gap = std::ranges::upper_bound(oldest, gap, seen, {}, &Gap::end);
+  if (gap - oldest > near && gap[-near].end > seen) gap = std::ranges::upper_bound(oldest, gap, seen, {}, &Gap::end);
   while (gap->start > seen) --gap;
   return place_of_gap(gap - targets.gap(0));
+}
+
+/// Finds each target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
+HWY_NOINLINE void find_first_gaps(const ReplayTargets& targets, std::span<const WaitingSynapse> waiting, GapPlace* found) {
+  using TargetGaps = ReplayTargets::TargetGaps;
+  constexpr std::size_t listed = std::tuple_size_v<decltype(TargetGaps::before)>;
+  constexpr hn::CappedTag<std::int32_t, sizeof(TargetGaps) / sizeof(std::int32_t)> some;
+  const TargetGaps* const all = targets.gaps().data();
+  std::array<std::uint32_t, Lanes::most_waiting> early;
+  std::size_t early_count = 0;
+  for (std::uint32_t nth = 0; nth < waiting.size(); ++nth) {
+    const TargetGaps& target = all[waiting[nth].target];
+    std::size_t later = 0;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < listed; i += hn::Lanes(some)) {
+      const auto is_later = hn::Gt(hn::Load(some, &target.before[i]), hn::Set(some, waiting[nth].seen));
+      later += hwy::PopCount(bits_of(some, is_later, std::min(hn::Lanes(some), listed - i)));
+    }
+    found[nth] = target.present - place_of_gap(later);
+    early[early_count] = nth;
+    early_count += later == listed ? 1 : 0;
+  }
+  for (const std::uint32_t nth : std::span(early).first(early_count)) {
+    prefetch(targets.gap(found[nth]));
+    prefetch(reinterpret_cast<const std::byte*>(targets.gap(found[nth])) - line_bytes);
+  }
+  for (const std::uint32_t nth : std::span(early).first(early_count)) found[nth] = early_gap(targets, waiting[nth], found[nth]);
 }
 
 /// A target's gaps are asked for so many synapses ahead.
@@ -454,25 +484,22 @@ void fetch_gaps(const Gap* first) {
 
 }  // namespace
 
-void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes) {
   std::array<GapPlace, Lanes::most_waiting + lead> found;
-  const ReplayTargets::TargetGaps* all = targets.gaps().data();
   const Gap* const gaps = targets.gap(0);
-  for (std::size_t nth = 0; nth < waiting.size(); ++nth)
-    found[nth] = first_gap(targets, all[waiting[nth].target], waiting[nth],
-                           gap_at(lanes.source_gaps, waiting[nth].source));
-  std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
+  find_first_gaps(targets, waiting, found.data());
+std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
   for (std::size_t nth = 0; nth < lead; ++nth) fetch_gaps(gap_at(gaps, found[nth]));
   const ReplayedRounds& rounds = targets.rounds(type);
   for (std::size_t nth = 0; nth < waiting.size();) {
     for (; lanes.vacancies < waiting.size() - nth && lanes.size < Lanes::capacity; ++lanes.size)
       lanes.vacant[lanes.vacancies++] = static_cast<std::int32_t>(lanes.size);
-    while (lanes.vacancies == 0) take_turn(type, step_ms, targets, lanes);
+    while (lanes.vacancies == 0) take_turn(type, targets, lanes);
     const std::size_t count = std::min(lanes.vacancies, waiting.size() - nth);
     const std::span taken(&lanes.vacant[lanes.vacancies -= count], count);
     for (std::size_t next = nth; const std::size_t i : taken) {
-      const WaitingSynapse synapse = waiting[next];
+      const WaitingSynapse& synapse = waiting[next];
       lanes.sources[i] = synapse.source;
       lanes.targets[i] = found[next];
       lanes.target_ends[i] = gap_at(gaps, found[next])->end;
@@ -499,11 +526,11 @@ void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
   }
 }
 
-void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
+void empty_lanes(SynapseType type, const ReplayTargets& targets, Lanes& lanes) {
   for (;;) {
     while (lanes.vacancies > 0) copy_lane(lanes, --lanes.size, lanes.vacant[--lanes.vacancies]);
     if (lanes.size == 0) return;
-    take_turn(type, step_ms, targets, lanes);
+    take_turn(type, targets, lanes);
   }
 }
 
@@ -516,13 +543,13 @@ namespace spikemux::sim {
 HWY_EXPORT(admit);
 HWY_EXPORT(empty_lanes);
 
-void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes) {
-  if (!waiting.empty()) HWY_DYNAMIC_DISPATCH(admit)(type, step_ms, targets, waiting, lanes);
+  if (!waiting.empty()) HWY_DYNAMIC_DISPATCH(admit)(type, targets, waiting, lanes);
 }
 
-void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes) {
-  HWY_DYNAMIC_DISPATCH(empty_lanes)(type, step_ms, targets, lanes);
+void empty_lanes(SynapseType type, const ReplayTargets& targets, Lanes& lanes) {
+  HWY_DYNAMIC_DISPATCH(empty_lanes)(type, targets, lanes);
 }
 
 }  // namespace spikemux::sim

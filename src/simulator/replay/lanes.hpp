@@ -16,12 +16,13 @@ struct WaitingSynapse {
   GapPlace source;  ///< The gap that starts with the last spike that has passed. A further spike ends it.
   std::uint32_t target;
   Step delay;
+  std::int32_t seen;  ///< The step of that spike, less the delay.
 };
 
 /// Synapses of one type. Steps are the target's, so a source's spike counts the synapse's delay earlier.
 struct alignas(line_bytes) Lanes {
   static constexpr std::size_t capacity = 128;
-  static constexpr std::size_t most_waiting = 512;
+  static constexpr std::size_t most_waiting = 256;
   /// Is added to the `start` of a source's last gap.
   static constexpr std::int32_t last_gap = std::numeric_limits<std::int32_t>::min();
   /// The further line keeps one lane's numbers in different sets of the cache, and whole vectors are written
@@ -50,15 +51,17 @@ struct alignas(line_bytes) Lanes {
   std::size_t size = 0;  ///< With the vacant ones.
 
   const Gap* source_gaps = nullptr;
+  Step horizon = 0;
+  double source_exponent = 0;  ///< The trace_exponent().
   const SteppedRule* rule = nullptr;  ///< For a DeclaredRule.
   /// Likewise, and by the source's gap: its two traces as they have fallen by the end.
   const std::array<double, 2>* fallen_traces = nullptr;
 };
 
 /// Takes turns until all of `waiting` have a lane.
-void admit(SynapseType type, double step_ms, const ReplayTargets& targets,
+void admit(SynapseType type, const ReplayTargets& targets,
            std::span<const WaitingSynapse> waiting, Lanes& lanes);
 /// Takes turns until all have left.
-void empty_lanes(SynapseType type, double step_ms, const ReplayTargets& targets, Lanes& lanes);
+void empty_lanes(SynapseType type, const ReplayTargets& targets, Lanes& lanes);
 
 }  // namespace spikemux::sim

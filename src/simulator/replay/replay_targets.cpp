@@ -72,10 +72,8 @@ void ReplayTargets::make_room() {
         fmt::format("{} spikes are too many for one process to replay at once: use more processes", size));
   if (size <= gaps_.size()) return;
   gaps_ = {};
-  traces_before_ = {};
   slow_traces_ = {};
   gaps_ = LargeArray<Gap>(size + size / 8);
-  traces_before_ = LargeArray<double>(gaps_.size());
   if (history_.impl().slow) slow_traces_ = LargeArray<double>(gaps_.size());
 }
 
@@ -85,15 +83,10 @@ void ReplayTargets::fill_gaps(std::uint32_t position, std::span<const Step> step
   const std::size_t oldest = firsts_[position];
   std::size_t last = oldest;
   gaps_[last] = {};
-  traces_before_[last] = 0;
   const auto add_spike = [&](std::size_t nth) {
     Gap& ended = gaps_[last];
     ended.end = past.steps[nth];
     if (slow) slow_traces_[last] = slow->of(position)[nth];
-    const double length = ended.end - ended.start;
-    traces_before_[last + 1] = length == 0
-                                   ? traces_before_[last]
-                                   : HWY_NAMESPACE::decayed(ended.trace, length * exponents()[position]);
     // No synapse asks for the traces that the history has forgotten.
     const std::size_t later = past.steps.size() - 1 - nth;
     gaps_[++last] = {later < past.traces.size() ? past.traces[past.traces.size() - 1 - later] : 1, ended.end};
@@ -104,7 +97,8 @@ void ReplayTargets::fill_gaps(std::uint32_t position, std::span<const Step> step
     for (std::size_t nth = 0; nth < past.steps.size(); ++nth) add_spike(nth);
   }
   TargetGaps& target = targets_[position];
-  target = {.present = place_of_gap(last)};
+  target.present = place_of_gap(last);
+  target.before.fill(no_spike);
   for (std::size_t back = 0; back < std::min(target.before.size(), last - oldest); ++back)
     target.before[back] = gaps_[last - back].start;
   for (const Step step : steps) {

@@ -45,7 +45,7 @@ class ReplayTargets {
  public:
   /// Leads to one neuron's gaps, which begin with the oldest spike that a synapse may ask about.
   struct alignas(32) TargetGaps {
-    /// The spikes before `present`, newest first, and then zeros. So most searches end here.
+    /// The spikes before `present`, newest first, and then no_spike. So most searches end here.
     std::array<std::int32_t, 7> before{};
     GapPlace present = 0;  ///< The one in which the spikes that were taken last begin.
   };
@@ -82,8 +82,6 @@ class ReplayTargets {
   const Gap* gap(GapPlace place) const { return gap_at(gaps_.data(), place); }
   /// See SpikeHistory::Impl::decays().
   std::span<const double> decays() const { return decays_; }
-  /// At the start of that gap, without the spikes of that very step.
-  double trace_before(GapPlace place) const { return *gap_at(traces_before_.data(), place); }
   /// In step `now`, without its spikes. That must not lie beyond the gap.
   double trace_at(std::uint32_t position, const Gap* gap, double now, Counting counting) const;
   /// If the model has_slow_traces(): that of the spike which ends the gap.
@@ -103,8 +101,7 @@ class ReplayTargets {
   // Synapses read both at random, so small pages would cost a page walk for each.
   LargeArray<TargetGaps> targets_;
   LargeArray<Gap> gaps_;
-  LargeArray<double> traces_before_;  // both by gap
-  LargeArray<double> slow_traces_;
+  LargeArray<double> slow_traces_;  // by gap
   std::vector<std::size_t> firsts_;  // of the gaps, by position, and one more
   std::span<const double> decays_;
 };

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/numerics/math.hpp"
 #include "spikemux/prefetch.hpp"
 
@@ -23,6 +24,7 @@ void RowReplayer::add(const LearningRow& row) {
   if (known.source != row.source || row.type != type_) known = know(row);
   if (known.first_gap == none) return targets_.rounds(row.type).pass_all(row);
   const GapPlace source = known.first_gap;
+  const std::int32_t last_spike = gap_at(source_gaps_.data(), source)->start & ~Lanes::last_gap;
   const ReplayTargets::TargetGaps* const gaps = targets_.gaps().data();
   const LearningRow own = row;  // which the stores cannot alias
   for (std::size_t i = 0; i < own.targets.size();) {
@@ -30,7 +32,7 @@ void RowReplayer::add(const LearningRow& row) {
     WaitingSynapse* next = &waiting_[std::exchange(waiting_count_, waiting_count_ + end - i)];
     for (; i < end; ++i) {
       prefetch(gaps + own.targets[i]);
-      *next++ = {&own.weights[i], source, own.targets[i], own.delays[i]};
+      *next++ = {&own.weights[i], source, own.targets[i], own.delays[i], last_spike - static_cast<std::int32_t>(own.delays[i])};
     }
     if (waiting_count_ == waiting_.size()) admit_waiting();
   }
@@ -48,7 +50,7 @@ Step RowReplayer::quiet_until(const LearningRow& row) {
 }
 
 void RowReplayer::admit_waiting() {
-  admit(type_, model_.step_ms, targets_, {waiting_.data(), std::exchange(waiting_count_, 0)}, lanes_);
+  admit(type_, targets_, {waiting_.data(), std::exchange(waiting_count_, 0)}, lanes_);
 }
 
 RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
@@ -65,6 +67,8 @@ RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
                     [&](const auto& synapse) { rule_.emplace(synapse, model_.step_ms); });
     if (!rule_) declared_.emplace(declared_state(targets_.type(type)).value(), model_.step_ms);
     lanes_.rule = declared_ ? &*declared_ : nullptr;
+    lanes_.horizon = declared_ ? declared_->horizon : rule_->horizon;
+    lanes_.source_exponent = declared_ ? declared_->source_exponent : trace_exponent(model_.step_ms, rule_->tau_plus);
     // It begins small, since a reader of weights makes many replayers.
     source_gaps_.resize(std::max(std::min(usual_source_gaps, 2 * source_gaps_.size() + 512), gaps));
     fallen_traces_.resize(declared_ ? source_gaps_.size() : 0);
@@ -110,7 +114,7 @@ void RowReplayer::add_source_gaps(SourceTrace& trace) {
 
 void RowReplayer::finish() {
   admit_waiting();
-  empty_lanes(type_, model_.step_ms, targets_, lanes_);
+  empty_lanes(type_, targets_, lanes_);
   used_gaps_ = 0;
   known_.assign(replay_window, {});
 }
