@@ -106,6 +106,11 @@ struct Past {
   /// All that come after `base_step`, oldest first. A result of next_spikes() ends at each one's step.
   /// Ignoring them gives the same state.
   std::span<const Shortcut> shortcuts = {};
+  /// Only in a run, and collective: reads and gathers the spikes that follow the last result of
+  /// next_spikes(), even if they are the next stage's. So one thread can wait for disks and links while the
+  /// others replay. It need not be called. Afterwards `base` is gone, and Replayer::listens_to() must hold
+  /// for that stage too.
+  std::function<void()> look_ahead = {};
 };
 
 /// What an application adds to its Simulation if much of its state is an exact function of an earlier state

@@ -51,6 +51,7 @@ TEST(LogGatherer, EndsATurnAtEachBreakAndKeepsWithheldSpikesOnTheirOwnProcess) {
     gatherer.share_only([](SourceId source) { return source < 2; });
     for (const auto& [last, fired] : {std::pair<Step, Step>{5, 3}, {10, 8}}) {
       const SpikeTrains* const trains = gatherer.next();
+      EXPECT_EQ(gatherer.look_ahead(), last < 10);  // which leaves those as they are
       EXPECT_EQ(trains->steps().last, last);
       std::vector<Step> steps;
       for (SourceId source = 0; source < 4; ++source) {

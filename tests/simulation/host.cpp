@@ -170,6 +170,8 @@ void Host::replay(const Past& past) {
   }
   std::vector<Step> steps;
   for (witness_.on_replay(); const SpikeTrains* spikes = past.next_spikes(); witness_.on_replay()) {
+    // Some stages do and some do not, alike on all processes.
+    if (past.look_ahead && std::popcount(past.step) % 2 == 0) past.look_ahead();
     for (std::uint32_t i = 0; i < ids_.size(); ++i) {
       const auto is_ahead = [&](const Shortcut& each) {
         return each.step >= spikes->steps().last && is_in(each.slices, ids_[i]) && each.has(ids_[i]);

@@ -116,16 +116,15 @@ void WithoutTrains::read(SourceId id, Bytes& item) {
   item.erase(item.begin(), item.end() - static_cast<std::ptrdiff_t>(input.rest().size()));
 }
 
-void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
-  scratch.clear();
+void TrainCursor::copy(Interval steps, Bytes& train) {
+  train.clear();
   Step previous = steps.first - 1;
   for (ByteReader ahead = rest_; !ahead.empty(); rest_ = ahead) {
     const std::uint64_t gap = ahead.varint();
     if (step_ > steps.last || gap > steps.last - step_) break;
     step_ += static_cast<Step>(gap);
-    if (step_ >= steps.first) ByteWriter(scratch).varint(step_ - std::exchange(previous, step_));
+    if (step_ >= steps.first) ByteWriter(train).varint(step_ - std::exchange(previous, step_));
   }
-  ByteWriter(list).array(scratch);
 }
 
 LogGatherer::LogGatherer(Communicator& communicator, const SpikeLog& log, StepRange range,
@@ -149,16 +148,22 @@ void LogGatherer::share_only(const std::function<bool(SourceId)>& is_shared) {
 
 const SpikeTrains* LogGatherer::next() {
   trains_.reset();
-  if (rest_.empty()) return nullptr;
+  if (!look_ahead()) return nullptr;
+  trains_.swap(ahead_);
+  return &*trains_;
+}
+
+bool LogGatherer::look_ahead() {
+  if (ahead_ || rest_.empty()) return ahead_.has_value();
   Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};
   if (!breaks_.empty() && breaks_.front().step <= steps.last) {
     steps.last = breaks_.front().step;
     breaks_ = breaks_.subspan(1);
   }
   rest_.after = steps.last;
-  trains_.emplace(steps, placement_.sources());
+  ahead_.emplace(steps, placement_.sources());
   for (std::uint64_t round = 0; round < rounds_; ++round) gather(round);
-  return &*trains_;
+  return true;
 }
 
 void LogGatherer::gather(std::uint64_t round) {
@@ -166,33 +171,40 @@ void LogGatherer::gather(std::uint64_t round) {
     return static_cast<std::uint32_t>(placement_.count_on(rank) * nth / rounds_);
   };
   const Rank own_rank = communicator_.rank();
-  Bytes own;
-  Bytes scratch;
-  Bytes shared;
-  for (std::uint32_t index = first_index(own_rank, round), end = first_index(own_rank, round + 1);
-       index < end; ++index) {
-    const std::size_t begin = own.size();
-    cursors_[index].copy(trains_->steps(), own, scratch);
-    is_withheld_[index] ? ByteWriter(shared).array(ByteView())
-                        : ByteWriter(shared).raw(ByteView(own).subspan(begin));
-  }
-  std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(shared));
-  lists[own_rank] = std::move(own);
   Bytes kept;
   std::vector<SourceId> sources;
+  const auto keep = [&](Rank rank, std::uint32_t index, ByteView train) {
+    if (const SourceId source = placement_.source_at(rank, index); is_kept_(source)) {
+      ByteWriter(kept).array(train);
+      sources.push_back(source);
+    }
+  };
+  // Each train that is not empty, after the distance of its index from the last one's.
+  Bytes shared;
+  Bytes own;
+  for (std::uint32_t index = first_index(own_rank, round), last = index,
+                     end = first_index(own_rank, round + 1);
+       index < end; ++index) {
+    cursors_[index].copy(ahead_->steps(), own);
+    if (own.empty()) continue;
+    keep(own_rank, index, own);
+    if (is_withheld_[index]) continue;
+    ByteWriter(shared).varint(index - std::exchange(last, index));
+    ByteWriter(shared).array(own);
+  }
+  const std::vector<Bytes> lists = communicator_.all_gather(Channel::main, std::move(shared));
   for (Rank rank = 0; rank < lists.size(); ++rank) {
-    ByteReader input(lists[rank]);
-    for (std::uint32_t index = first_index(rank, round); !input.empty(); ++index) {
-      const ByteView train = input.view();
-      if (train.empty()) continue;
-      if (const SourceId source = placement_.source_at(rank, index); is_kept_(source)) {
-        ByteWriter(kept).array(train);
-        sources.push_back(source);
-      }
+    if (rank == own_rank) continue;
+    const std::uint32_t end = first_index(rank, round + 1);
+    std::uint32_t index = first_index(rank, round);
+    for (ByteReader input(lists[rank]); !input.empty();) {
+      const std::uint64_t distance = input.varint();
+      if (distance >= end - index) throw FormatError("a gathered train is of no source");
+      keep(rank, index += static_cast<std::uint32_t>(distance), input.view());
     }
   }
   kept.shrink_to_fit();
-  trains_->add(std::move(kept), [&](std::uint32_t nth) { return sources[nth]; });
+  ahead_->add(std::move(kept), [&](std::uint32_t nth) { return sources[nth]; });
 }
 
 }  // namespace checkpoint

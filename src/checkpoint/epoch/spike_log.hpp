@@ -77,8 +77,8 @@ class WithoutTrains final : public ItemReader {
 class TrainCursor {
  public:
   TrainCursor(ByteView train, Step anchor) : rest_(train), step_(anchor) {}
-  /// Moves past `steps`, and appends the spikes among them to a list for SpikeTrains::add.
-  void copy(Interval steps, Bytes& list, Bytes& scratch);
+  /// Moves past `steps`, and replaces `train` by the spikes among them, as SpikeTrains::add() takes them.
+  void copy(Interval steps, Bytes& train);
 
  private:
   ByteReader rest_;
@@ -93,13 +93,15 @@ class LogGatherer {
               std::span<const Shortcut> breaks = {});
   /// The other processes then get no spikes of those own sources for which it does not hold.
   void share_only(const std::function<bool(SourceId)>& is_shared);
-  /// This process then gets the spikes of only those sources for which it holds. It is asked in next().
+  /// This process then gets the spikes of only those sources for which it holds. It is asked as they come.
   void keep_only(std::function<bool(SourceId)> is_kept) { is_kept_ = std::move(is_kept); }
   /// Null after the last.
   const SpikeTrains* next();
+  /// Collective: gathers what next() will give, and leaves its last result valid. False if that is null.
+  bool look_ahead();
 
  private:
-  /// Adds a part of each process's sources to `trains_`.
+  /// Adds a part of each process's sources to `ahead_`.
   void gather(std::uint64_t round);
 
   Communicator& communicator_;
@@ -112,6 +114,7 @@ class LogGatherer {
   std::vector<TrainCursor> cursors_;
   std::vector<bool> is_withheld_;  // like those
   std::optional<SpikeTrains> trains_;
+  std::optional<SpikeTrains> ahead_;
 };
 
 }  // namespace spikemux::checkpoint

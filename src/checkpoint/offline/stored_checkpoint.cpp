@@ -216,10 +216,11 @@ struct BriefCheckpoint {
     const Interval steps = {stage.past.base_step + 1, stage.past.step};
     Bytes list;
     Bytes item;
-    Bytes scratch;
+    Bytes train;
     for (SourceId id = 0; id < logged.sources(); ++id) {
       logged.read(id, item);
-      TrainCursor(ByteReader(item).view(), logged.anchor().value()).copy(steps, list, scratch);
+      TrainCursor(ByteReader(item).view(), logged.anchor().value()).copy(steps, train);
+      ByteWriter(list).array(train);
     }
     stage.trains.emplace(steps, logged.sources()).add(std::move(list), std::identity());
     return &*stage.trains;

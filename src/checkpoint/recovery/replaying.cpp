@@ -6,22 +6,44 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// `logged` has the spikes of the stage, from its `anchor` on.
-SpikeLog replay_stage(const Context& context, Replayer& host, Past past, OwnItems* base, ItemReader& logged,
-                      Step anchor) {
-  SpikeLog log(context.placement, context.rank(), anchor, logged);
-  LogGatherer gatherer(context.communicator, log, {past.base_step, past.step}, past.shortcuts);
-  gatherer.share_only([&](SourceId source) { return host.acts_on(source, past.needed); });
-  gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
-  std::optional<WithoutTrains> sliced;
-  past.base = base;
-  if (base != nullptr && base->anchor()) past.base = &sliced.emplace(*base);
-  WithoutTrains end(logged);
-  past.end = &end;
-  past.next_spikes = [&] { return gatherer.next(); };
-  host.replay(past);
-  return log;
-}
+/// One stage's spikes, which can be gathered while the stage before it is replayed.
+class Stage {
+ public:
+  /// Collective. `logged` has them, from its `anchor` on. It keeps that and the host.
+  Stage(const Context& context, Replayer& host, Past past, ItemReader& logged, Step anchor)
+      : host_(host),
+        past_(std::move(past)),
+        end_(logged),
+        log_(context.placement, context.rank(), anchor, logged),
+        gatherer_(context.communicator, log_, {past_.base_step, past_.step}, past_.shortcuts) {
+    gatherer_.share_only([&](SourceId source) { return host.acts_on(source, past_.needed); });
+    gatherer_.keep_only([&host](SourceId source) { return host.listens_to(source); });
+  }
+
+  /// Collective, during the stage before.
+  void look_ahead() { gatherer_.look_ahead(); }
+
+  /// Collective, and only once. `look_beyond` is called if the host looks ahead from the last spikes.
+  SpikeLog replay(OwnItems* base, const std::function<void()>& look_beyond = {}) {
+    std::optional<WithoutTrains> sliced;
+    past_.base = base;
+    if (base != nullptr && base->anchor()) past_.base = &sliced.emplace(*base);
+    past_.end = &end_;
+    past_.next_spikes = [&] { return gatherer_.next(); };
+    past_.look_ahead = [&] {
+      if (!gatherer_.look_ahead() && look_beyond) look_beyond();
+    };
+    host_.replay(past_);
+    return std::move(log_);
+  }
+
+ private:
+  Replayer& host_;
+  Past past_;
+  WithoutTrains end_;
+  SpikeLog log_;
+  LogGatherer gatherer_;
+};
 
 /// The fresh links that lack parts, as far as this process has its own items in them.
 class PartialLinks {
@@ -62,17 +84,28 @@ SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief,
   ChainItems stored(context, step, chain, surveys, files);
   const PartialLinks partial(context, start.fresh);
   std::unique_ptr<OwnItems> base = stored.open(0);
-  const auto replay_up_to = [&](std::size_t nth, ItemReader& items, Step anchor) {
-    Past past = chain.stage(nth - 1, step);
+  std::unique_ptr<OwnItems> next;
+  std::unique_ptr<Stage> coming;
+  const auto prepare = [&](std::size_t nth) {
+    Past past = chain.stage(nth, step);
     past.shortcuts = partial.after(past.base_step);
-    return replay_stage(context, host, std::move(past), base.get(), items, anchor);
+    if (nth + 1 < chain.links.size()) next = stored.open(nth + 1);
+    coming = std::make_unique<Stage>(context, host, std::move(past), next ? *next : brief,
+                                     next ? next->anchor().value() : logged.after);
   };
-  for (std::size_t nth = 1; nth < chain.links.size(); ++nth) {
-    std::unique_ptr<OwnItems> next = stored.open(nth);
-    replay_up_to(nth, *next, next->anchor().value());
-    base = std::move(next);
+  for (std::size_t nth = 0;; ++nth) {
+    if (!coming) prepare(nth);
+    std::unique_ptr<OwnItems> end = std::move(next);
+    const std::unique_ptr<Stage> stage = std::move(coming);
+    if (!end) return stage->replay(base.get());
+    stage->replay(base.get(), [&] {
+      if (coming) return;
+      base.reset();
+      prepare(nth + 1);
+      coming->look_ahead();
+    });
+    base = std::move(end);
   }
-  return replay_up_to(chain.links.size(), brief, logged.after);
 }
 
 /// `brief` has the spikes of the `logged` steps.
@@ -82,8 +115,8 @@ SpikeLog replay_items(const Context& context, Replayer& host, ItemReader& brief,
   if (!chain.empty()) return replay_chain(context, host, brief, logged, chain, start, links);
   std::optional<OwnItems> base;
   if (start.id) base.emplace(context, start.step(), start.parts, "base");
-  return replay_stage(context, host, {logged.last, start.step(), nullptr, {}}, base ? &*base : nullptr, brief,
-                      logged.after);
+  return Stage(context, host, {logged.last, start.step(), nullptr, {}}, brief, logged.after)
+      .replay(base ? &*base : nullptr);
 }
 
 }  // namespace

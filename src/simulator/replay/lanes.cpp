@@ -64,8 +64,12 @@ struct Gaps {
 class LaneBits {
  public:
   /// Both for the vector from the i-th lane on.
-  HWY_INLINE void set(std::size_t i, Which which) { words_[i / width] = static_cast<std::uint16_t>(bits_of(ints, which, width)); }
-  HWY_INLINE ChosenDoubles of(std::size_t i, std::size_t half) const { return ChosenDoubles(words_[i / width] >> half * half_width); }
+  HWY_INLINE void set(std::size_t i, Which which) {
+    words_[i / width] = static_cast<std::uint16_t>(bits_of(ints, which, width));
+  }
+  HWY_INLINE ChosenDoubles of(std::size_t i, std::size_t half) const {
+    return ChosenDoubles(words_[i / width] >> half * half_width);
+  }
 
  private:
   std::array<std::uint16_t, Lanes::capacity / width> words_;
@@ -82,7 +86,8 @@ struct alignas(line_bytes) Turn {
   Lanes::Array<double> target_traces;
   Lanes::Array<std::int32_t> target_ages;
 
-  /// Only for the lanes that are `packed`, side by side. Those are the steps in which the source's trace falls.
+  /// Only for the lanes that are `packed`, side by side. Those are the steps in which the source's trace
+  /// falls.
   Lanes::Array<std::int32_t> ages;
   /// For pair STDP: first the weight, and then the factor by which the source's trace gives its term.
   Lanes::Array<double> factors;
@@ -140,8 +145,8 @@ struct AtTargetSpikes {
   Which is_beyond;  ///< The horizon.
 };
 
-/// Reads the sources' gaps, and moves the targets on whose spikes are due. pack(AtTargetSpikes) chooses some of
-/// those. Returns their number.
+/// Reads the sources' gaps, and moves the targets on whose spikes are due. pack(AtTargetSpikes) chooses some
+/// of those. Returns their number.
 template <class Pack>
 HWY_NOINLINE std::size_t move_targets_on(const ReplayTargets& targets, Lanes& lanes, Turn& turn, Pack pack) {
   const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(lanes.horizon));
@@ -190,29 +195,33 @@ HWY_INLINE void pack_doubles(Which chosen, std::size_t i, double* to, Values val
 }
 
 HWY_INLINE void pack_doubles(Which chosen, std::size_t i, double* to, const Lanes::Array<double>& values) {
-  pack_doubles(chosen, i, to, [&](std::size_t, std::size_t at) SPIKEMUX_INLINE_LAMBDA { return hn::Load(d, &values[at]); });
+  pack_doubles(chosen, i, to,
+               [&](std::size_t, std::size_t at) SPIKEMUX_INLINE_LAMBDA { return hn::Load(d, &values[at]); });
 }
 
 /// Works out the turn's factors.
 template <class Synapse>
 HWY_NOINLINE void potentiate(const Synapse& synapse, const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
-  const std::size_t size = move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
-    const Which pairs = hn::AndNot(at.is_beyond, at.is_due);
-    if constexpr (Synapse::is_bounded) {
-      // Even a spike that does not pair brings a weight within its bound.
-      turn.potentiate.set(at.first, at.is_due);
-    } else {
-      pack_doubles(pairs, at.first, &turn.factors[at.packed], lanes.weights);
-    }
-    return pairs;
-  });
+  const std::size_t size =
+      move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
+        const Which pairs = hn::AndNot(at.is_beyond, at.is_due);
+        if constexpr (Synapse::is_bounded) {
+          // Even a spike that does not pair brings a weight within its bound.
+          turn.potentiate.set(at.first, at.is_due);
+        } else {
+          pack_doubles(pairs, at.first, &turn.factors[at.packed], lanes.weights);
+        }
+        return pairs;
+      });
   hn::StoreU(hn::Set(d, 1), d, &turn.factors[size]);
   const WeightRule<Synapse, stdp::Doubles> rule(synapse);
   const V source_exponent = hn::Set(d, lanes.source_exponent);
   fill_vectors(turn.factors.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
     return rule.log_scale(hn::Load(d, &turn.factors[i])) + load_as_doubles(&turn.ages[i]) * source_exponent;
   });
-  fill_vectors(turn.factors.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return short_exp2(d, hn::Load(d, &turn.factors[i])); });
+  fill_vectors(turn.factors.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return short_exp2(d, hn::Load(d, &turn.factors[i]));
+  });
 }
 
 /// Whether the target's gap began with a spike after the source's last.
@@ -231,45 +240,55 @@ HWY_INLINE void store_bits(V values, std::uint64_t* to) {
 }
 
 /// Leaves the raised weights in the lanes' columns.
-HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, const ReplayTargets& targets, Lanes& lanes, Turn& turn) {
+HWY_NOINLINE void potentiate(const SynapseTypeSpec& type, const ReplayTargets& targets, Lanes& lanes,
+                             Turn& turn) {
   RuleColumns& columns = lanes.columns;
   alignas(line_bytes) Lanes::Array<double> paired, gains;
   alignas(line_bytes) Lanes::Array<std::int32_t> places;
   const Numbers reach = hn::Set(ints, static_cast<std::int32_t>(lanes.horizon));
-  const std::size_t size = move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
-    const auto is_zero = [&](std::size_t half) SPIKEMUX_INLINE_LAMBDA { return hn::VecFromMask(d, hn::Eq(at.source_traces[half], hn::Zero(d))); };
-    Numbers never_pairs, same;
-    split_halves(ints, is_zero(0), is_zero(halves - 1), never_pairs, same);
-    // One call stands for all spikes that do not pair.
-    const Which is_later = has_paired(at.source_starts, lanes, at.first);
-    const Which was_beyond = hn::Gt(numbers_at(lanes.target_starts, at.first) - at.source_starts, reach);
-    const Which chosen = hn::AndNot(hn::And(is_later, hn::Or(was_beyond, hn::MaskFromVec(never_pairs))), at.is_due);
-    ChosenInts(ints, chosen).store(numbers_at(lanes.targets, at.first), &places[at.packed]);
-    pack_doubles(chosen, at.first, &columns.weights[at.packed], lanes.weights);
-    pack_doubles(chosen, at.first, &columns.owns[at.packed], lanes.owns);
-    pack_doubles(chosen, at.first, &gains[at.packed], turn.source_traces);
-    pack_doubles(chosen, at.first, &paired[at.packed], [later = bits_of(ints, is_later, width)](std::size_t half, std::size_t) SPIKEMUX_INLINE_LAMBDA {
-      return ones_in(ChosenDoubles(later >> half * half_width));
-    });
-    return chosen;
-  });
+  const std::size_t size =
+      move_targets_on(targets, lanes, turn, [&](const AtTargetSpikes& at) SPIKEMUX_INLINE_LAMBDA {
+        const auto is_zero = [&](std::size_t half) SPIKEMUX_INLINE_LAMBDA {
+          return hn::VecFromMask(d, hn::Eq(at.source_traces[half], hn::Zero(d)));
+        };
+        Numbers never_pairs, same;
+        split_halves(ints, is_zero(0), is_zero(halves - 1), never_pairs, same);
+        // One call stands for all spikes that do not pair.
+        const Which is_later = has_paired(at.source_starts, lanes, at.first);
+        const Which was_beyond = hn::Gt(numbers_at(lanes.target_starts, at.first) - at.source_starts, reach);
+        const Which chosen =
+            hn::AndNot(hn::And(is_later, hn::Or(was_beyond, hn::MaskFromVec(never_pairs))), at.is_due);
+        ChosenInts(ints, chosen).store(numbers_at(lanes.targets, at.first), &places[at.packed]);
+        pack_doubles(chosen, at.first, &columns.weights[at.packed], lanes.weights);
+        pack_doubles(chosen, at.first, &columns.owns[at.packed], lanes.owns);
+        pack_doubles(chosen, at.first, &gains[at.packed], turn.source_traces);
+        pack_doubles(
+            chosen, at.first, &paired[at.packed],
+            [later = bits_of(ints, is_later, width)](std::size_t half, std::size_t)
+                SPIKEMUX_INLINE_LAMBDA { return ones_in(ChosenDoubles(later >> half * half_width)); });
+        return chosen;
+      });
   hn::StoreU(hn::Zero(ints), ints, &places[size]);
   hn::StoreU(hn::Zero(d), d, &paired[size]);
   hn::StoreU(hn::Zero(d), d, &gains[size]);
 
   const auto pairs = [&, horizon = hn::Set(d, lanes.horizon)](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return hn::And(hn::Le(load_as_doubles(&turn.ages[i]), horizon), hn::Ne(hn::Load(d, &gains[i]), hn::Zero(d)));
+    return hn::And(hn::Le(load_as_doubles(&turn.ages[i]), horizon),
+                   hn::Ne(hn::Load(d, &gains[i]), hn::Zero(d)));
   };
   const bool has_slow_target = lanes.rule->state.has_slow_target;
   for (std::size_t i = 0; i < size; i += half_width) {
     store_bits(hn::Load(d, &paired[i]), &columns.has_paired[i]);
-    const auto slow_at = [&](std::size_t lane) { return targets.slow_trace(static_cast<GapPlace>(places[i + lane])); };
+    const auto slow_at = [&](std::size_t lane) {
+      return targets.slow_trace(static_cast<GapPlace>(places[i + lane]));
+    };
     const V slow = has_slow_target ? load_scattered(d, slow_at) : hn::Zero(d);
     hn::Store(hn::IfThenElseZero(pairs(i), slow), d, &columns.slow_target_traces[i]);
   }
   const V exponent = hn::Set(d, lanes.source_exponent);
   fill_vectors(columns.source_traces.values.data(), size, [&](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
-    return decayed(d, hn::IfThenElseZero(pairs(i), hn::Load(d, &gains[i])), load_as_doubles(&turn.ages[i]) * exponent);
+    return decayed(d, hn::IfThenElseZero(pairs(i), hn::Load(d, &gains[i])),
+                   load_as_doubles(&turn.ages[i]) * exponent);
   });
   columns.pass_target_spikes(type, size);
 }
@@ -282,7 +301,9 @@ HWY_NOINLINE void look_behind_ties(const ReplayTargets& targets, const Lanes& la
     const std::size_t i = first + std::countr_zero(which);
     const Gap* gap = targets.gap(lanes.targets[i]);
     // The nearest spike's trace is at most 1 once it has fallen, so nothing cuts it again.
-    turn.target_traces[i] = targets.trace_at(lanes.positions[i], gap, gap->start, lanes.rule != nullptr ? lanes.rule->state.target : Counting::all);
+    turn.target_traces[i] =
+        targets.trace_at(lanes.positions[i], gap, gap->start,
+                         lanes.rule != nullptr ? lanes.rule->state.target : Counting::all);
   }
 }
 
@@ -299,9 +320,9 @@ HWY_NOINLINE void move_sources_on(const ReplayTargets& targets, std::uint32_t ol
   for (std::size_t i = 0; i < size; i += width, numbers += hn::Set(ints, width)) {
     const Gaps gaps(target_gaps, &lanes.targets[i]);
     if constexpr (is_declared) {
-hn::Store(gaps.starts, ints, &lanes.target_starts[i]);
-hn::Store(numbers_at(lanes.sources, i), ints, reinterpret_cast<std::int32_t*>(&turn.sources[i]));
-}
+      hn::Store(gaps.starts, ints, &lanes.target_starts[i]);
+      hn::Store(numbers_at(lanes.sources, i), ints, reinterpret_cast<std::int32_t*>(&turn.sources[i]));
+    }
     hn::Store(gaps.ends, ints, &lanes.target_ends[i]);
     for_halves(i, [&](std::size_t half, std::size_t at)
                       SPIKEMUX_INLINE_LAMBDA { hn::Store(gaps.traces[half], d, &turn.target_traces[at]); });
@@ -336,8 +357,9 @@ HWY_NOINLINE void depress(const Synapse& synapse, Lanes& lanes, const Turn& turn
       factors += pairing.count();
       if constexpr (Synapse::is_bounded) term = hn::IfThenElseZero(pairing.mask(), term);
       V weight = hn::Load(d, &lanes.weights[at]);
-      weight = hn::IfThenElse((Synapse::is_bounded ? turn.potentiate.of(i, half) : pairing).mask(), rule.raised(weight, term), weight);
-const V lowered = rule.lowered(weight, hn::Load(d, &turn.target_traces[at]) * decay(at));
+      weight = hn::IfThenElse((Synapse::is_bounded ? turn.potentiate.of(i, half) : pairing).mask(),
+                              rule.raised(weight, term), weight);
+      const V lowered = rule.lowered(weight, hn::Load(d, &turn.target_traces[at]) * decay(at));
       hn::Store(hn::IfThenElse(turn.depress.of(i, half).mask(), lowered, weight), d, &lanes.weights[at]);
     });
   }
@@ -394,13 +416,12 @@ void copy_lane(Lanes& lanes, std::size_t from, std::size_t to) {
 
 /// `synapse` is a rule of pair STDP, or the type of a DeclaredRule.
 template <class Synapse>
-void take_turn_by(const Synapse& synapse, const ReplayTargets& targets,
-                  Lanes& lanes) {
+void take_turn_by(const Synapse& synapse, const ReplayTargets& targets, Lanes& lanes) {
   Turn turn;
   potentiate(synapse, targets, lanes, turn);
   const std::span<const double> decays = targets.decays();
-  move_sources_on<std::is_same_v<Synapse, SynapseTypeSpec>>(targets, decays.empty() ? max_step : static_cast<std::uint32_t>(decays.size() - 1), lanes,
-                  turn);
+  move_sources_on<std::is_same_v<Synapse, SynapseTypeSpec>>(
+      targets, decays.empty() ? max_step : static_cast<std::uint32_t>(decays.size() - 1), lanes, turn);
   if (!decays.empty()) {
     depress(synapse, lanes, turn, [&turn, table = decays.data()](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
       return load_scattered(d, [&](std::size_t lane) { return table + turn.target_ages[i + lane]; });
@@ -420,9 +441,7 @@ HWY_NOINLINE void take_turn(SynapseType type, const ReplayTargets& targets, Lane
   for (std::size_t i = lanes.size; i % width != 0; ++i) copy_lane(lanes, 0, i);
   const ReplayedRounds& rounds = targets.rounds(type);
   if (rounds.any()) pass_due_rounds(rounds, lanes);
-  visit_pair_stdp(targets.type(type), [&](const auto& synapse) {
-    take_turn_by(synapse, targets, lanes);
-  });
+  visit_pair_stdp(targets.type(type), [&](const auto& synapse) { take_turn_by(synapse, targets, lanes); });
   if (lanes.rule != nullptr) take_turn_by(targets.type(type), targets, lanes);
 
   const std::span leaving = std::span(lanes.vacant).first(lanes.vacancies);
@@ -435,20 +454,24 @@ HWY_NOINLINE void take_turn(SynapseType type, const ReplayTargets& targets, Lane
 
 /// The target's gap in which the synapse saw its source's last spike, if that began before all of
 /// TargetGaps::before.
-HWY_NOINLINE GapPlace early_gap(const ReplayTargets& targets, const WaitingSynapse& synapse, GapPlace latest) {
+HWY_NOINLINE GapPlace early_gap(const ReplayTargets& targets, const WaitingSynapse& synapse,
+                                GapPlace latest) {
   // The first gap starts at 0, so the search ends there.
   const std::int32_t seen = std::max(0, synapse.seen);
   // Most searches end soon, but not that of a source which has long been silent.
   const Gap* gap = targets.gap(latest);
   const Gap* const oldest = targets.gaps_of(synapse.target).data();
   constexpr std::ptrdiff_t near = 32;
-  if (gap - oldest > near && gap[-near].end > seen) gap = std::ranges::upper_bound(oldest, gap, seen, {}, &Gap::end);
+  if (gap - oldest > near && gap[-near].end > seen)
+    gap = std::ranges::upper_bound(oldest, gap, seen, {}, &Gap::end);
   while (gap->start > seen) --gap;
   return place_of_gap(gap - targets.gap(0));
 }
 
-/// Finds each target's gap in which the synapse saw its source's last spike. The later ones have yet to potentiate.
-HWY_NOINLINE void find_first_gaps(const ReplayTargets& targets, std::span<const WaitingSynapse> waiting, GapPlace* found) {
+/// Finds each target's gap in which the synapse saw its source's last spike. The later ones have yet to
+/// potentiate.
+HWY_NOINLINE void find_first_gaps(const ReplayTargets& targets, std::span<const WaitingSynapse> waiting,
+                                  GapPlace* found) {
   using TargetGaps = ReplayTargets::TargetGaps;
   constexpr std::size_t listed = std::tuple_size_v<decltype(TargetGaps::before)>;
   constexpr hn::CappedTag<std::int32_t, sizeof(TargetGaps) / sizeof(std::int32_t)> some;
@@ -471,7 +494,8 @@ HWY_NOINLINE void find_first_gaps(const ReplayTargets& targets, std::span<const 
     prefetch(targets.gap(found[nth]));
     prefetch(reinterpret_cast<const std::byte*>(targets.gap(found[nth])) - line_bytes);
   }
-  for (const std::uint32_t nth : std::span(early).first(early_count)) found[nth] = early_gap(targets, waiting[nth], found[nth]);
+  for (const std::uint32_t nth : std::span(early).first(early_count))
+    found[nth] = early_gap(targets, waiting[nth], found[nth]);
 }
 
 /// A target's gaps are asked for so many synapses ahead.
@@ -484,12 +508,12 @@ void fetch_gaps(const Gap* first) {
 
 }  // namespace
 
-void admit(SynapseType type, const ReplayTargets& targets,
-           std::span<const WaitingSynapse> waiting, Lanes& lanes) {
+void admit(SynapseType type, const ReplayTargets& targets, std::span<const WaitingSynapse> waiting,
+           Lanes& lanes) {
   std::array<GapPlace, Lanes::most_waiting + lead> found;
   const Gap* const gaps = targets.gap(0);
   find_first_gaps(targets, waiting, found.data());
-std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
+  std::fill_n(&found[waiting.size()], lead, found[waiting.size() - 1]);
   for (std::size_t nth = 0; nth < lead; ++nth) fetch_gaps(gap_at(gaps, found[nth]));
   const ReplayedRounds& rounds = targets.rounds(type);
   for (std::size_t nth = 0; nth < waiting.size();) {
@@ -543,8 +567,8 @@ namespace spikemux::sim {
 HWY_EXPORT(admit);
 HWY_EXPORT(empty_lanes);
 
-void admit(SynapseType type, const ReplayTargets& targets,
-           std::span<const WaitingSynapse> waiting, Lanes& lanes) {
+void admit(SynapseType type, const ReplayTargets& targets, std::span<const WaitingSynapse> waiting,
+           Lanes& lanes) {
   if (!waiting.empty()) HWY_DYNAMIC_DISPATCH(admit)(type, targets, waiting, lanes);
 }
 

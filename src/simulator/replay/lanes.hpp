@@ -52,15 +52,15 @@ struct alignas(line_bytes) Lanes {
 
   const Gap* source_gaps = nullptr;
   Step horizon = 0;
-  double source_exponent = 0;  ///< The trace_exponent().
+  double source_exponent = 0;         ///< The trace_exponent().
   const SteppedRule* rule = nullptr;  ///< For a DeclaredRule.
   /// Likewise, and by the source's gap: its two traces as they have fallen by the end.
   const std::array<double, 2>* fallen_traces = nullptr;
 };
 
 /// Takes turns until all of `waiting` have a lane.
-void admit(SynapseType type, const ReplayTargets& targets,
-           std::span<const WaitingSynapse> waiting, Lanes& lanes);
+void admit(SynapseType type, const ReplayTargets& targets, std::span<const WaitingSynapse> waiting,
+           Lanes& lanes);
 /// Takes turns until all have left.
 void empty_lanes(SynapseType type, const ReplayTargets& targets, Lanes& lanes);
 

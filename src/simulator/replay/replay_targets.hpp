@@ -101,7 +101,7 @@ class ReplayTargets {
   // Synapses read both at random, so small pages would cost a page walk for each.
   LargeArray<TargetGaps> targets_;
   LargeArray<Gap> gaps_;
-  LargeArray<double> slow_traces_;  // by gap
+  LargeArray<double> slow_traces_;   // by gap
   std::vector<std::size_t> firsts_;  // of the gaps, by position, and one more
   std::span<const double> decays_;
 };

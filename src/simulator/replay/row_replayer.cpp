@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/numerics/columns.hpp"
 #include "simulator/numerics/math.hpp"
 #include "spikemux/prefetch.hpp"
 
@@ -32,7 +33,8 @@ void RowReplayer::add(const LearningRow& row) {
     WaitingSynapse* next = &waiting_[std::exchange(waiting_count_, waiting_count_ + end - i)];
     for (; i < end; ++i) {
       prefetch(gaps + own.targets[i]);
-      *next++ = {&own.weights[i], source, own.targets[i], own.delays[i], last_spike - static_cast<std::int32_t>(own.delays[i])};
+      *next++ = {&own.weights[i], source, own.targets[i], own.delays[i],
+                 last_spike - static_cast<std::int32_t>(own.delays[i])};
     }
     if (waiting_count_ == waiting_.size()) admit_waiting();
   }
@@ -68,7 +70,8 @@ RowReplayer::KnownSource RowReplayer::know(const LearningRow& row) {
     if (!rule_) declared_.emplace(declared_state(targets_.type(type)).value(), model_.step_ms);
     lanes_.rule = declared_ ? &*declared_ : nullptr;
     lanes_.horizon = declared_ ? declared_->horizon : rule_->horizon;
-    lanes_.source_exponent = declared_ ? declared_->source_exponent : trace_exponent(model_.step_ms, rule_->tau_plus);
+    lanes_.source_exponent =
+        declared_ ? declared_->source_exponent : trace_exponent(model_.step_ms, rule_->tau_plus);
     // It begins small, since a reader of weights makes many replayers.
     source_gaps_.resize(std::max(std::min(usual_source_gaps, 2 * source_gaps_.size() + 512), gaps));
     fallen_traces_.resize(declared_ ? source_gaps_.size() : 0);
@@ -98,7 +101,7 @@ void RowReplayer::add_declared_gaps(SourceTrace& trace) {
 
 void RowReplayer::add_source_gaps(SourceTrace& trace) {
   const StdpTraceRule rule = *rule_;
-  decays_.resize(steps_.size());
+  decays_.assign(padded(steps_.size()), 0);  // whole vectors are the quickest
   double* exponents = decays_.data();
   Step previous = trace.last_step;
   for (const Step step : steps_)

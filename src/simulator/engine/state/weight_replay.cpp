@@ -235,6 +235,8 @@ void WeightReplay::replay_part(const Past& past, const PartSpikes& spikes, Learn
     targets.take(spikes, chooses ? &asked : nullptr, &workers_);
   }
   workers_.run([&](Worker worker) {
+    // Meanwhile the others claim its rows.
+    if (worker == 0 && past.look_ahead) past.look_ahead();
     RowReplayer replayer(model, stages.modulations, targets, spikes);
     rows.pass(
         worker, [&](const LearningRow& row) { stages.shortcuts.add_rest(row, replayer); },
