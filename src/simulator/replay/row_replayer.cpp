@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
-#include "simulator/numerics/columns.hpp"
+#include "simulator/dynamics/vectors/subgroup_values.hpp"
 #include "simulator/numerics/math.hpp"
 #include "spikemux/prefetch.hpp"
 
