@@ -35,6 +35,6 @@ With a low `V_peak`, spikemux is right and NEST is late. That bug was in the man
 
 **The library's texts.** `aeif_psc_alpha` and `aeif_psc_exp` are in NESTML, and a text's digest is part of a model's. A plain mend would have made every stored run of them another model, and left an accepted run with its old text. So the mended text replaces a stored one, and keeps its digest.
 
-**Cost.** 20,000 `aeif_cond_exp` without `Delta_T` took 3.04 to 3.07 s, against 3.00 to 3.03 s. The two `aeif_psc` models find the moment by shortening their solver's steps, so without a `Delta_T` and a `t_ref` they take twice as long as before: 9.5 to 10.0 s against 4.2 to 5.1 s. That is still under half of what the default `Delta_T` takes, which has not changed.
+**Cost.** 20,000 `aeif_cond_exp` without `Delta_T` took 3.04 to 3.07 s, against 3.00 to 3.03 s. The two `aeif_psc` models find the moment by shortening their solver's steps, so without a `Delta_T` and a `t_ref` they took twice as long. [A faster solver](../speed-of-nestml-neurons.md#the-solver) has brought that down to 1.3 to 1.5 times.
 
 **Test.** `tests/python/test_aeif_resets.py`, `membrane_series_test.cpp` and `test_mistakes_of_0_11.py`. The neuron of `adapting_neurons.py` that has no `Delta_T` got a `t_ref`.

@@ -49,7 +49,8 @@ class Machine {
 
   HWY_NOINLINE void run(std::span<const Instruction> code) const {
     // With the size known, the loops are unrolled.
-    size_ == stride ? run_sized<stride>(code) : run_sized<0>(code);
+    if (size_ == stride) return run_sized<stride>(code);
+    size_ == lanes ? run_sized<lanes>(code) : run_sized<0>(code);
   }
 
  private:
@@ -198,6 +199,9 @@ class Machine {
       case Op::sqrt:
         SPIKEMUX_FOR_LANES(hn::Sqrt(a));
       case Op::exp:
+        if (is_everywhere(each.a, 0)) {  // A parameter of 0 often switches such a term off.
+          SPIKEMUX_FOR_LANES(set(1));
+        }
         SPIKEMUX_CHAIN(unless_nan(a, exp(d, a)));
       case Op::expm1:
         SPIKEMUX_CHAIN(unless_nan(a, expm1(d, a)));
@@ -231,6 +235,14 @@ class Machine {
 #undef SPIKEMUX_UNROLLED
 #undef SPIKEMUX_FOR_LANES
 
+  HWY_INLINE bool is_everywhere(std::size_t slot, double value) const {
+    if (*column(slot) != value) return false;
+    auto is_same = hn::Eq(get(slot, 0), set(value));
+    for (std::size_t i = lanes; i < size_; i += lanes)
+      is_same = hn::And(is_same, hn::Eq(get(slot, i), set(value)));
+    return hn::AllTrue(d, is_same);
+  }
+
   RandomKey key_of(std::size_t lane, double number) const {
     const auto half = [&](std::size_t slot) { return static_cast<std::uint32_t>(column(slot)[lane]); };
     return {std::uint64_t{half(program_.seed + 1)} << 32 | half(program_.seed), Purpose::neuron_equation,
@@ -239,13 +251,8 @@ class Machine {
 
   /// Only neurons of several small populations may have more.
   bool has_one_seed() const {
-    const V lower = set(*column(program_.seed)), upper = set(*column(program_.seed + 1));
-    auto is_same = hn::FirstN(d, lanes);
-    for (std::size_t i = 0; i < size_; i += lanes) {
-      is_same = hn::And(
-          is_same, hn::And(hn::Eq(get(program_.seed, i), lower), hn::Eq(get(program_.seed + 1, i), upper)));
-    }
-    return hn::AllTrue(d, is_same);
+    const std::size_t lower = program_.seed, upper = lower + 1;
+    return is_everywhere(lower, *column(lower)) && is_everywhere(upper, *column(upper));
   }
 
   static std::uint32_t lower_half(double whole) {
@@ -267,43 +274,71 @@ class Machine {
     return substep() + 1 + variable * Solver::stages + stage;
   }
 
-  HWY_INLINE V weighted_slopes(std::size_t variable, std::size_t lane, const double* weights,
-                               std::size_t stages) const {
+  /// `slopes` points into a variable's first.
+  template <std::size_t stages>
+  static HWY_INLINE V weighted(const double* slopes, const double* weights, V length) {
     V sum = set(0);
+#pragma GCC unroll 8
     for (std::size_t stage = 0; stage < stages; ++stage)
-      sum = sum + set(weights[stage]) * get(slope(variable, stage), lane);
-    return sum * get(substep(), lane);
+      sum = sum + set(weights[stage]) * hn::Load(d, slopes + stage * stride);
+    return sum * length;
+  }
+
+  /// This and all later ones. A store may alias any member, so the addresses are taken before the loops.
+  template <std::size_t stage, std::size_t known_size>
+  HWY_INLINE void find_slopes(const Solver& solver) const {
+    const std::size_t size = known_size > 0 ? known_size : size_, variables = solver.results.size();
+    double *const slots = slots_, *const slopes = column(slope(0, 0)),
+                  *const elapsed = column(solver.elapsed);
+    const double *left = column(time_left()), *lengths = column(substep());
+    const Slot *results = solver.results.data(), *staged = solver.stage.data(), *rates = solver.rates.data();
+    const V step = set(solver.step_ms);
+    for (std::size_t i = 0; i < size; i += lanes)
+      hn::Store(step - hn::Load(d, left + i) + set(stage_times[stage]) * hn::Load(d, lengths + i), d,
+                elapsed + i);
+    for (std::size_t v = 0; v < variables; ++v) {
+      const double *from = slots + results[v] * stride, *own = slopes + v * Solver::stages * stride;
+      double* const to = slots + staged[v] * stride;
+      for (std::size_t i = 0; i < size; i += lanes)
+        hn::Store(
+            hn::Load(d, from + i) + weighted<stage>(own + i, stage_weights[stage], hn::Load(d, lengths + i)),
+            d, to + i);
+    }
+    run(solver.code);
+    for (std::size_t v = 0; v < variables; ++v) {
+      const double* from = slots + rates[v] * stride;
+      double* const to = slopes + (v * Solver::stages + stage) * stride;
+      for (std::size_t i = 0; i < size; i += lanes) hn::Store(hn::Load(d, from + i), d, to + i);
+    }
+    if constexpr (stage + 1 < Solver::stages) find_slopes<stage + 1, known_size>(solver);
   }
 
   /// A lane that has time left takes its substep, or else shortens it.
+  template <std::size_t known_size = 0>
   HWY_NOINLINE void try_substep(const Solver& solver) const {
-    const std::size_t variables = solver.results.size();
-    for (std::size_t stage = 0; stage < Solver::stages; ++stage) {
-      for (std::size_t i = 0; i < size_; i += lanes) {
-        put(solver.elapsed, i,
-            set(solver.step_ms) - get(time_left(), i) + set(stage_times[stage]) * get(substep(), i));
-        for (std::size_t v = 0; v < variables; ++v)
-          put(solver.stage[v], i,
-              get(solver.results[v], i) + weighted_slopes(v, i, stage_weights[stage], stage));
-      }
-      run(solver.code);
-      for (std::size_t v = 0; v < variables; ++v) {
-        for (std::size_t i = 0; i < size_; i += lanes) put(slope(v, stage), i, get(solver.rates[v], i));
-      }
-    }
-    for (std::size_t i = 0; i < size_; i += lanes) {
-      V worst = set(1e-4);
-      for (std::size_t v = 0; v < variables; ++v) {
-        const V before = get(solver.results[v], i);
-        const V error = hn::Abs(weighted_slopes(v, i, error_weights, Solver::stages)) /
-                        (get(solver.absolute_error, i) + get(solver.relative_error, i) * hn::Abs(before));
-        worst = most(worst, least(set(1e4), error));  // NaN counts as large.
-        put(solver.stage[v], i, before + weighted_slopes(v, i, result_weights, Solver::stages));
-      }
+    find_slopes<0, known_size>(solver);
+    const std::size_t size = known_size > 0 ? known_size : size_, variables = solver.results.size();
+    const Slot *results = solver.results.data(), *staged = solver.stage.data();
+    for (std::size_t i = 0; i < size; i += lanes) {
+      double* const slots = slots_ + i;
+      const double* slopes = column(slope(0, 0)) + i;
       const V length = get(substep(), i), before = get(time_left(), i);
+      const V absolute = get(solver.absolute_error, i), relative = get(solver.relative_error, i);
+      V worst = set(1e-4);
+      for (std::size_t v = 0; v < variables; ++v, slopes += Solver::stages * stride) {
+        const V value = hn::Load(d, slots + results[v] * stride);
+        const V error = hn::Abs(weighted<Solver::stages>(slopes, error_weights, length)) /
+                        (absolute + relative * hn::Abs(value));
+        worst = most(worst, least(set(1e4), error));  // NaN counts as large.
+        hn::Store(value + weighted<Solver::stages>(slopes, result_weights, length), d,
+                  slots + staged[v] * stride);
+      }
       const auto takes = hn::And(hn::Le(worst, set(1)), hn::Gt(before, set(0)));
-      for (std::size_t v = 0; v < variables; ++v)
-        put(solver.results[v], i, hn::IfThenElse(takes, get(solver.stage[v], i), get(solver.results[v], i)));
+      for (std::size_t v = 0; v < variables; ++v) {
+        double* const result = slots + results[v] * stride;
+        hn::Store(hn::IfThenElse(takes, hn::Load(d, slots + staged[v] * stride), hn::Load(d, result)), d,
+                  result);
+      }
       const V left = hn::IfThenElse(takes, before - length, before);
       put(time_left(), i, left);
       put(substep(), i, least(left, length * set(0.85) / hn::Sqrt(hn::Sqrt(worst))));
@@ -331,7 +366,7 @@ class Machine {
     for (std::size_t i = 0; busy > 0 && i < size_; i += lanes) {
       const Machine one_vector(program_, slots_ + i, lanes);
       for (std::size_t tries = shared_tries; !is_finished(i) && tries < Solver::most_tries; ++tries)
-        one_vector.try_substep(solver);
+        one_vector.template try_substep<lanes>(solver);
       for (const Slot result : solver.results)
         put(result, i,
             hn::IfThenElse(hn::Eq(get(time_left(), i), set(0)), get(result, i), set(not_a_number)));
