@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import spikemux.nest as nest
+from later_jobs import PRELUDE, assert_equal_runs, job, undisturbed
 from live_scripts import assert_equals_reference, no_program_is_left, start  # noqa: F401
 from spikemux.nest import kernel, listing, small_rules, type_values, wiring
 
@@ -93,3 +94,35 @@ def test_what_is_left_of_a_rule_is_counted_without_a_list(monkeypatch):
     size = len(some)
     nest.Disconnect(some)
     assert nest.GetKernelStatus()["num_connections"] == 80 * 50 - size < 80 * 50
+
+
+WINDOWS = f"""{PRELUDE}
+at("start")
+cells = nest.Create("iaf_psc_exp", 3, {{"I_e": [700.0, 800.0, 900.0]}})
+recorder = nest.Create("weight_recorder")
+nest.CopyModel("stdp_synapse", "watched", {{"weight_recorder": recorder}})
+nest.Connect(cells, cells, syn_spec="watched")
+generators = nest.Create("poisson_generator", 60, {{"rate": np.arange(60.0).tolist()}})
+nest.Connect(generators, cells)
+for turn in range(120):
+    recorder.set(origin=nest.biological_time, start=1.0, stop=4.0)
+    generators[turn % 3].rate = 100.0 + turn
+    nest.Simulate(5.0)
+    print(recorder.n_events, recorder.events["weights"].sum(), flush=True)
+    at(turn)
+"""
+
+
+def test_a_new_window_takes_no_more_room_after_many(tmp_path):
+    size = "print(os.path.getsize('kept/run-1/model/changes.log'), file=sys.stderr)"
+    sizes = list(map(int, job(WINDOWS, tmp_path, dict.fromkeys((30, 60, 89, 119), size)).stderr.split()))
+    assert sizes[3] - sizes[2] < 1.05 * (sizes[1] - sizes[0])
+
+
+def test_a_script_goes_on_with_orders_that_release_0_11_0_has_listed(tmp_path):
+    listing_all = "from spikemux.nest import orders; orders.SHORTEST_RUN = 1 << 30"
+    assert job(WINDOWS, tmp_path, {"start": listing_all, 70: "sys.exit()"}).returncode == 0
+    assert b"recorder = [[" not in (tmp_path / "kept/run-1/model/changes.log").read_bytes()
+    assert job(WINDOWS, tmp_path).stdout == undisturbed(WINDOWS, tmp_path)
+    assert_equal_runs(tmp_path / "kept", tmp_path / "good/kept")
+    assert_equals_reference(tmp_path / "kept/run-1")

@@ -21,6 +21,7 @@ class Arrivals:
         self._spikes = _joined(list(spikes))
         self._samples = _joined([earlier, *samples])
         self._recorders = recorders
+        self._positions: dict[str, int] = {}
 
     def samples_after(self, step: int) -> NDArray[Any]:
         return np.asarray(self._samples[self._samples["step"] > step]) if len(self._samples) else NO_SAMPLES
@@ -31,7 +32,8 @@ class Arrivals:
 
     def samples(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], Table]:
         """Their steps and columns."""
-        names, rows = self._of(recorder)
+        at = self._position_of(recorder)
+        names, rows = self._recorders[at]["record_from"], self._rows_of(at)
 
         def field(name: str) -> NDArray[Any]:  # NumPy picks whole records many times more slowly.
             return np.asarray(self._samples[name][rows]).reshape(-1, len(names))
@@ -41,9 +43,9 @@ class Arrivals:
         columns = {name: values[is_due] for name, values in zip(names, field("value").T, strict=True)}
         return steps[is_due], columns | {"id": field("neuron")[:, 0][is_due].astype(int) + 1}
 
-    def pairs(self, recorder: str, first_step: int, last_step: int) -> tuple[NDArray[Any], ...]:
+    def pairs(self, at: int, first_step: int, last_step: int) -> tuple[NDArray[Any], ...]:
         """A weight_recorder's steps, targets, senders and weights. A recovery may have sent some twice."""
-        samples, rows = self._samples, self._of(recorder)[1]
+        samples, rows = self._samples, self._rows_of(at % len(self._recorders))
         places = samples["step"][rows].astype(np.int64) << 32 | samples["neuron"][rows]
         order = np.argsort(places, kind="stable")  # Each rank's are in order, so this only merges them.
         order = order[slice(*places.searchsorted([first_step << 32, last_step + 1 << 32], sorter=order))]
@@ -55,21 +57,22 @@ class Arrivals:
         values, places = samples["value"], places[::2]  # An event is two samples in a row.
         return places >> 32, places & 0xFFFFFFFF, values[rows[::2]].astype(int), values[rows[1::2]]
 
-    def _of(self, recorder: str) -> tuple[list[str], NDArray[Any]]:
-        """Its quantities, and its samples' rows."""
-        at, (rows, firsts) = self._positions[recorder], self._sorted
-        return self._recorders[at].get("record_from", []), rows[firsts[at] : firsts[at + 1]]
+    def _rows_of(self, at: int) -> NDArray[Any]:
+        """Among the samples, of the recorder at that place in the model."""
+        rows, numbers = self._sorted
+        return rows[slice(*numbers.searchsorted(np.array([at, at + 1], numbers.dtype)))]
 
-    @cached_property
-    def _positions(self) -> dict[str, int]:
-        return {each["name"]: at for at, each in enumerate(self._recorders)}
+    def _position_of(self, meter: str) -> int:
+        """The meters come first, and most of the other recorders may be closed long ago."""
+        while meter not in self._positions:
+            self._positions[self._recorders[len(self._positions)]["name"]] = len(self._positions)
+        return self._positions[meter]
 
     @cached_property
     def _sorted(self) -> tuple[NDArray[Any], NDArray[Any]]:
-        """The rows by recorder, and where each recorder's begin. Most sections may be closed long ago."""
+        """The rows by recorder, and their recorders."""
         numbers = self._samples["recorder"]
-        counts = np.bincount(numbers, minlength=len(self._recorders))
-        return np.argsort(numbers, kind="stable"), np.append(0, counts.cumsum())
+        return (rows := np.argsort(numbers, kind="stable")), numbers[rows]
 
 
 def _joined(parts: list[NDArray[Any]]) -> NDArray[Any]:

@@ -102,7 +102,7 @@ class Description:
                 "projections", [self.wiring, removals.by_link, *scalings], self.wiring.projections
             ),
             "stimulus": self._stimuli.sections,
-            "recorder": [*self.meters.tables(), *(each.table for each in self.weight_sections.all)],
+            "recorder": self.meters.tables() + self.weight_sections.tables,
         }
 
     def with_synapse_types(self, document: Table) -> Table:

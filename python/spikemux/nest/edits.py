@@ -2,7 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import compress, count, repeat
+from itertools import chain, compress, count, repeat
+from operator import is_not
 
 import numpy as np
 
@@ -13,13 +14,12 @@ from ..toml_text import COMMENT, format_document
 from .model_files import content
 from .neurons import state_of
 from .nodes import Nodes
+from .orders import NEW, Order, in_runs, keeps_all, with_runs
 from .rewiring import rewiring_between
 from .settings import Settings
 from .stimuli import Section, signals
 from .windows import Window
 from .written_ids import with_nest_ids
-
-NEW = -1
 
 
 def edit_between(
@@ -37,19 +37,21 @@ def edit_between(
                 _patched(*each, edit) for each in zip(old["population"], new["population"], strict=True)
             ]
         }
-    orders = {}
+    orders: dict[str, Order] = {}
     for kind in ("population", "synapse_type", "projection", "recorder"):
         if new[kind] is not old[kind]:
-            orders[kind] = (_order_of_gains if kind == "projection" else _order)(old[kind], new[kind])
-            edit[kind] = [section for section, at in zip(new[kind], orders[kind], strict=True) if at == NEW]
+            moved = (_order_of_gains if kind == "projection" else _order)(old[kind], new[kind])
+            edit[kind] = [new[kind][at] for at, source in moved.items() if source == NEW]
+            orders[kind] = with_runs(moved, len(new[kind]))
     positions = {id(section): at for at, section in enumerate(old["synapse_values"])}
     orders["synapse_values"] = [positions.get(id(section), NEW) for section in new["synapse_values"]]
     edit["synapse_values"] = [each for each in new["synapse_values"] if id(each) not in positions]
     if new["stimulus"] is not old["stimulus"]:
-        orders["stimulus"] = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
+        order = _order_of_stimuli(old["stimulus"], new["stimulus"], edit, settings, is_brief)
+        orders["stimulus"] = in_runs(order)
     edit["projection"] = [{COMMENT: each[COMMENT], "gain": _gain(each)} for each in edit["projection"]]
     edit |= {key: edit[key] + more if key in orders else more for key, more in rewiring.items()}
-    edit["order"] = {kind: order for kind, order in orders.items() if order != list(range(len(old[kind])))}
+    edit["order"] = {kind: order for kind, order in orders.items() if not keeps_all(order, len(old[kind]))}
     if not any(edit.values()):
         return ""
     return format_document(with_nest_ids(edit, nodes)) + settings.listed_draws.end_of_edit(new)
@@ -133,15 +135,17 @@ def _divide(columns: Table, common: Table, varying: Table) -> list[bool] | None:
     return None
 
 
-def _order(old: list[Table], new: list[Table]) -> list[int]:
-    positions = {section["name"]: at for at, section in enumerate(old)}
-    found = ((section, positions.get(section["name"], NEW)) for section in new)
-    return [at if at != NEW and _are_alike(old[at], section) else NEW for section, at in found]
+def _order(old: list[Table], new: list[Table]) -> dict[int, int]:
+    """The old position of each new section, but for those that are the very same in the same place."""
+    differing = list(compress(count(), map(is_not, old, new)))
+    positions = {old[at]["name"]: at for at in chain(differing, range(len(new), len(old)))}
+    found = ((at, positions.get(new[at]["name"], NEW)) for at in chain(differing, range(len(old), len(new))))
+    return {at: was if was != NEW and _are_alike(old[was], new[at]) else NEW for at, was in found}
 
 
-def _order_of_gains(old: list[Table], new: list[Table]) -> list[int]:
+def _order_of_gains(old: list[Table], new: list[Table]) -> dict[int, int]:
     pairs = enumerate(zip(old, new, strict=True))
-    return [at if _are_alike({"gain": _gain(a)}, {"gain": _gain(b)}) else NEW for at, (a, b) in pairs]
+    return {at: NEW for at, (a, b) in pairs if not _are_alike({"gain": _gain(a)}, {"gain": _gain(b)})}
 
 
 def _are_alike(first: Table, second: Table) -> bool:

@@ -141,7 +141,7 @@ class Kernel:
         sections = self._description.meters.sections
         events = self.recorders.fetch(harvest, arrivals, sections) if steps and self._live else {}
         if arrivals is not None:
-            events |= self.recorders.fetch_weights(harvest, arrivals, self._description.weight_sections.all)
+            events |= self.recorders.fetch_weights(harvest, arrivals, self._description.weight_sections)
         self.recorders.write(events, pending)
         with uninterrupted():  # Up to here, a Ctrl-C or an error leaves the script as it was before the call.
             pending.close()

@@ -20,6 +20,7 @@ from .detached import exit_status_in, has_news, start_detached
 from .errors import script_line
 from .listed_draws import END_OF_EDIT
 from .messages import ADVANCE, DONE, EDIT, Request
+from .orders import without_runs
 
 HEAD, CHANGE, QUESTION, REPLY, END, LACK = range(6)
 PART = struct.Struct("<IIQ")
@@ -127,7 +128,7 @@ class Recollection:
         if self._part not in (CHANGE, QUESTION) or self._code != request.verb:
             return False
         return self._body == request.body or (
-            request.verb == EDIT and _without_comments(self._body) == _without_comments(request.body)
+            request.verb == EDIT and _mean_the_same(self._body, request.body)
         )
 
     def _difference(self, request: Request) -> str:
@@ -168,6 +169,11 @@ def _old_numbering(folder: Path) -> str:
                 f"move {folder.name} away on each machine, and give each later folder the number before"
             )
     return ""
+
+
+def _mean_the_same(stored: bytearray, edit: bytes) -> bool:
+    lines = _without_comments(stored)
+    return lines == _without_comments(edit) or lines == _without_comments(without_runs(edit))
 
 
 def _without_comments(text: bytes | bytearray) -> list[bytes]:

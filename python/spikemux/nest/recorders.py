@@ -29,7 +29,7 @@ from .pending import on_failure
 from .recording import Events, Recording, in_slices
 from .settings import Settings
 from .taps import Tap, samples_of, spikes_of, taps_of
-from .weight_recorders import WeightSection, weight_events
+from .weight_recorders import WeightSections, weight_events
 from .windows import Window, window_of
 
 MOST_LOOKED_UP = 8  # For more spike recorders, it pays to sort the spikes once.
@@ -167,16 +167,16 @@ class Recorders:
         return spikes | dict(self._samples(harvest, record, sections))
 
     def fetch_weights(
-        self, harvest: Harvest, record: Arrivals, sections: list[WeightSection]
+        self, harvest: Harvest, record: Arrivals, sections: WeightSections
     ) -> dict[int, Events]:
         """Likewise. Spikes pass their synapses when samples are handed on."""
-        names, due = defaultdict(list), harvest.samples
-        for section in sections:
-            if section.window.stop > due.start:
-                names[section.node].append(section.table["name"])
+        places, due = defaultdict(list), harvest.samples
+        for section in sections.latest():
+            if section.window.stop > due.start:  # They are the model's last recorders.
+                places[section.node].append(section.position - len(sections.tables))
         return {
             node: weight_events(own, record, due.start + 1, due.stop, self._nodes, harvest.slice_steps)
-            for node, own in names.items()
+            for node, own in places.items()
         }
 
     def hand_out(self, events: dict[int, Events], slice_steps: int) -> None:

@@ -35,17 +35,22 @@ class WeightSection(NamedTuple):
     node: int
     keys: Table  # With the script's ids, and without its window.
     window: Window
-    table: Table  # As in the model.
+    position: int  # Among all sections.
+    number: int  # Among those of its recorder and synapse type, from 1.
 
 
 class WeightSections:
     """What each synapse type's recorder has watched when. A change closes a section, and opens another."""
 
     def __init__(self, nodes: Nodes, settings: Settings) -> None:
-        self.all: list[WeightSection] = []  # This and the next are replaced, and never changed.
-        self._places: dict[tuple[int, str], list[int]] = {}  # Among those, by recorder and synapse type.
+        self.tables: list[Table] = []  # As in the model. This and the next are replaced, and never changed.
+        self._latest: dict[tuple[int, str], WeightSection] = {}  # By recorder and synapse type.
         self._nodes = nodes
         self._settings = settings
+
+    def latest(self) -> list[WeightSection]:
+        """No spike that has yet to pass its synapses meets any other."""
+        return sorted(self._latest.values(), key=lambda each: each.position)
 
     def updated(self, wiring: Wiring, passed_step: int) -> "WeightSections":
         """The spikes after that step have not passed their synapses, so they meet the present recorders."""
@@ -53,40 +58,40 @@ class WeightSections:
             (node, keys["synapse_type"]): (keys, window_of(times, self._settings).after(passed_step))
             for node, keys, times in _watched(wiring, self._nodes)
         }
+        if not (wanted or self._latest):
+            return self
         new = copy(self)
-        new.all, new._places = list(self.all), dict(self._places)
-        for (node, name), places in self._places.items():
-            if (node, name) not in wanted:
-                new._close(places[-1], passed_step)
+        new.tables, new._latest = list(self.tables), dict(self._latest)
+        for key, last in self._latest.items():
+            if key not in wanted:
+                new._put(last._replace(window=last.window.before(passed_step)))
         for (node, _), (keys, own_window) in wanted.items():
             new._open(node, keys, own_window, passed_step)
         return new
 
-    def _close(self, at: int, step: int) -> None:
-        self._put(at, self.all[at].node, self.all[at].keys, self.all[at].window.before(step))
-
     def _open(self, node: int, keys: Table, wanted: Window, passed_step: int) -> None:
-        places = self._places.get((node, keys["synapse_type"]), [])
-        if places:
-            last = self.all[places[-1]]
+        if last := self._latest.get((node, keys["synapse_type"])):
             keys = keys | {"name": last.keys["name"]}
             if not (past := last.window.before(passed_step)):  # It has seen nothing yet.
-                self._put(places[-1], node, keys, wanted)
+                self._put(last._replace(keys=keys, window=wanted))
                 return
             if wanted and wanted.start == past.stop and content([keys]) == content([last.keys]):
-                self._put(places[-1], node, last.keys, Window(past.start, wanted.stop))
+                self._put(last._replace(window=Window(past.start, wanted.stop)))
                 return
-            self._close(places[-1], passed_step)
+            self._put(last._replace(window=past))
             if not wanted:
                 return
-        name = f"weights_{node}{f'-{len(places) + 1}' if places else ''}_{keys['synapse_type']}"
-        self._places[node, keys["synapse_type"]] = [*places, len(self.all)]
-        self._put(len(self.all), node, keys | {"name": name}, wanted)
+        number = last.number + 1 if last else 1
+        name = f"weights_{node}{f'-{number}' if last else ''}_{keys['synapse_type']}"
+        self._put(WeightSection(node, keys | {"name": name}, wanted, len(self.tables), number))
 
-    def _put(self, at: int, node: int, keys: Table, own: Window) -> None:
-        own = Window(min(own), own.stop)
-        if at == len(self.all) or self.all[at].keys is not keys or self.all[at].window != own:
-            self.all[at : at + 1] = [WeightSection(node, keys, own, keys | own.keys(self._settings))]
+    def _put(self, section: WeightSection) -> None:
+        section = section._replace(window=Window(min(section.window), section.window.stop))
+        key, at = (section.node, section.keys["synapse_type"]), section.position
+        last = self._latest.get(key)
+        if not last or last.keys is not section.keys or last.window != section.window:
+            self._latest[key] = section
+            self.tables[at : at + 1] = [section.keys | section.window.keys(self._settings)]
 
 
 def _watched(wiring: Wiring, nodes: Nodes) -> Iterator[tuple[int, Table, Table]]:
@@ -111,10 +116,10 @@ def _neurons_among(given: Any, nodes: Nodes) -> NDArray[Any]:
 
 
 def weight_events(
-    names: list[str], record: Arrivals, first_step: int, last_step: int, nodes: Nodes, slice_steps: int
+    places: list[int], record: Arrivals, first_step: int, last_step: int, nodes: Nodes, slice_steps: int
 ) -> Events:
-    """Of one recorder's sections."""
-    parts = [record.pairs(name, first_step, last_step) for name in names]
+    """Of one recorder's sections, which have these `places` among the model's recorders."""
+    parts = [record.pairs(at, first_step, last_step) for at in places]
     steps, targets, senders, weights = (
         parts[0] if len(parts) == 1 else map(np.concatenate, zip(*parts, strict=True))
     )

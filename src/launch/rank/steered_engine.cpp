@@ -67,21 +67,20 @@ Totals sum_of(Totals totals, const Totals& more) {
 /// this lives, the model's multimeters sample at all times.
 class OpenWindows {
  public:
-  explicit OpenWindows(sim::Model& model) : model_(model) {
+  explicit OpenWindows(sim::Model& model) {
     for (sim::Recorder& each : model.recorders) {
-      windows_[each.id] = {each.start, each.stop};
       if (std::holds_alternative<sim::Multimeter>(each.model))
-        std::tie(each.start, each.stop) = std::pair(0, max_step);
+        windows_.emplace_back(&each, std::exchange(each.start, 0), std::exchange(each.stop, max_step));
     }
   }
   OpenWindows(const OpenWindows&) = delete;
   ~OpenWindows() {
-    for (sim::Recorder& each : model_.recorders) std::tie(each.start, each.stop) = windows_[each.id];
+    for (const auto& [meter, start, stop] : windows_)
+      std::tie(meter->start, meter->stop) = std::pair(start, stop);
   }
 
  private:
-  sim::Model& model_;
-  std::map<std::uint32_t, std::pair<Step, Step>> windows_;
+  std::vector<std::tuple<sim::Recorder*, Step, Step>> windows_;
 };
 
 }  // namespace
@@ -557,7 +556,10 @@ void SteeredEngine::pass_held_samples(Step last) {
                                            [&](const Sample& each) { return each.step <= last; });
   if (later == held_samples_.begin()) return;
   std::map<std::uint32_t, const sim::Recorder*> recorders;
-  for (const sim::Recorder& each : model().recorders) recorders[each.id] = &each;
+  for (const Sample& each : std::span(held_samples_.begin(), later)) recorders[each.recorder];
+  for (const sim::Recorder& each : model().recorders) {
+    if (const auto found = recorders.find(each.id); found != recorders.end()) found->second = &each;
+  }
   std::copy_if(held_samples_.begin(), later, std::back_inserter(samples_), [&](const Sample& each) {
     const sim::Recorder* recorder = recorders[each.recorder];
     return recorder != nullptr && recorder->samples_in(each.step);

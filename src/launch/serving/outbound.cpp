@@ -104,9 +104,16 @@ void Outbound::clear() {
 }
 
 Bytes Outbound::gather_events(const sim::Model& model, Step step) {
+  // A loop may leave thousands of closed weight_recorders, which stand between the meters and the open ones.
   std::map<std::uint32_t, std::uint32_t> positions;
-  for (const sim::Recorder& each : model.recorders) positions.emplace(each.id, positions.size());
-  for (Sample& sample : samples_) sample.recorder = positions.at(sample.recorder);
+  std::size_t front = 0, back = model.recorders.size();
+  for (Sample& sample : samples_) {
+    auto found = positions.find(sample.recorder);
+    for (; found == positions.end(); found = positions.find(sample.recorder)) {
+      for (const std::size_t at : {front++, --back}) positions.emplace(model.recorders.at(at).id, at);
+    }
+    sample.recorder = found->second;
+  }
   Bytes own;
   ByteWriter own_out(own);
   own_out.put(fired_);

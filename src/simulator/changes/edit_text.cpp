@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "spikemux/errors.hpp"
 
@@ -12,27 +13,39 @@ SectionOrder::SectionOrder(const Table& edit, std::string_view kind, std::size_t
     : kind_(kind), sections_(sections) {
   const std::optional<Field> order = edit.get("order").table().find(kind);
   changes_ = order.has_value();
-  std::vector<bool> is_taken(sections);
+  std::vector<char> is_taken(order ? sections : 0);
+  std::size_t new_sections = 0;
   for (const Field& entry : order ? order->elements() : std::vector<Field>()) {
-    auto& source = sources_.emplace_back();
-    if (entry.number() == -1) continue;
-    source = entry.whole_number(0, sections);
-    if (*source == sections || is_taken[*source]) entry.must_be("-1, or the position of a further section");
-    is_taken[*source] = true;
+    const std::vector<Field> ends = entry.node().is_array() ? entry.elements() : std::vector<Field>();
+    if (entry.node().is_array() && ends.size() != 2) entry.must_be("a first and a last position");
+    if (ends.empty() && entry.number() == -1) {
+      runs_.push_back({});
+      ++new_sections;
+      continue;
+    }
+    const std::size_t first = (ends.empty() ? entry : ends[0]).whole_number(0, sections);
+    const std::size_t last = ends.empty() ? first : ends[1].whole_number(first, sections);
+    if (last == sections || std::memchr(&is_taken[first], 1, last + 1 - first) != nullptr)
+      entry.must_be("-1, or the position of a further section");
+    std::fill_n(&is_taken[first], last + 1 - first, 1);
+    runs_.push_back({first, last + 1 - first});
   }
-  while (!order && sources_.size() < sections) sources_.emplace_back(sources_.size());
-  if (std::ranges::count(sources_, std::optional<std::size_t>()) != std::ssize(edit.tables(kind)))
+  if (!order && sections > 0) runs_.push_back({0, sections});
+  if (new_sections != edit.tables(kind).size())
     edit.refuse(fmt::format("the order must have a -1 for each new {}", kind));
 }
 
 std::vector<std::size_t> SectionOrder::replaced() const {
   std::vector<std::size_t> positions;
-  bool keeps_places = sources_.size() == sections_;
-  for (std::size_t at = 0; at < sources_.size(); ++at) {
-    if (!sources_[at]) positions.push_back(at);
-    keeps_places = keeps_places && sources_[at].value_or(at) == at;
+  bool keeps_places = true;
+  std::size_t at = 0;
+  for (const Run& run : runs_) {
+    if (run.size == 0) positions.push_back(at);
+    keeps_places = keeps_places && (run.size == 0 || run.first == at);
+    at += std::max<std::size_t>(run.size, 1);
   }
-  if (!keeps_places) throw InputError(fmt::format("a change cannot add, remove or move a {}", kind_));
+  if (!keeps_places || at != sections_)
+    throw InputError(fmt::format("a change cannot add, remove or move a {}", kind_));
   return positions;
 }
 

@@ -1,7 +1,9 @@
 // An edit as TOML. It has new sections as a model file does, but a [[projection]] has only its gain. For each
-// kind that changes, `order` lists all sections: one that stays by its old position, and the next new one as
-// -1.
+// kind that changes, `order` lists all sections: one that stays by its old position, a run of those as
+// [first, last], and the next new one as -1.
 #pragma once
+
+#include <algorithm>
 
 #include "simulator/model/values/fields.hpp"
 
@@ -26,18 +28,31 @@ class SectionOrder {
     const auto at = [&](std::size_t position) -> Section& {
       return position < old.size() ? old[position] : variants[position - old.size()];
     };
-    std::vector<Section> all;
-    all.reserve(sources_.size());
+    // A first run stays where it is, since a loop may add to thousands of sections in each call.
+    const std::size_t kept = runs_.empty() || runs_[0].first != 0 ? 0 : std::min(runs_[0].size, old.size());
+    std::vector<Section> rest;
     auto next = given.begin();
-    for (const auto& source : sources_) all.push_back(std::move(source ? at(*source) : *next++));
-    return all;
+    for (const Run& run : runs_) {
+      if (run.size == 0) rest.push_back(std::move(*next++));
+      for (std::size_t position = std::max(run.first, kept); position < run.first + run.size; ++position)
+        rest.push_back(std::move(at(position)));
+    }
+    old.erase(old.begin() + static_cast<std::ptrdiff_t>(kept), old.end());
+    std::ranges::move(rest, std::back_inserter(old));
+    return old;
   }
 
  private:
+  /// Of old positions. An empty one stands for the next new section.
+  struct Run {
+    std::size_t first = 0;
+    std::size_t size = 0;
+  };
+
   std::string_view kind_;
   std::size_t sections_;
   bool changes_ = false;
-  std::vector<std::optional<std::size_t>> sources_;
+  std::vector<Run> runs_;
 };
 
 }  // namespace spikemux::sim
