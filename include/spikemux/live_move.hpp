@@ -5,7 +5,10 @@
 // replays only the arrivals, and only from the step of their copy. A move stores nothing and removes nothing:
 // if anything comes between, the run recovers from its disks as usual.
 //
-// Until the next run() has started, a process holds its replayable state a second time.
+// Early in a run, it is cheaper to send nothing, and to replay the arrivals from step 0: see from_start().
+//
+// Until the next run() has started, a process holds the replayable state of the sources that leave or arrive
+// a second time, and that of the others too unless the application keeps it.
 #pragma once
 
 #include <memory>
@@ -22,7 +25,15 @@ class LiveMove {
   /// until end_sending().
   static std::unique_ptr<LiveMove> begin(Communicator& communicator, Simulation& simulation, Step step,
                                          const Placement& from, const Placement& to, bool has_memory);
+  /// When `simulation` is at step 0, for a move that sends nothing. It only logs the spikes, until lead_to().
+  static std::unique_ptr<LiveMove> from_start(Communicator& communicator, Simulation& simulation,
+                                              const Placement& from);
   ~LiveMove();
+
+  /// For a move from_start(), alike on all processes. It has then arrived.
+  void lead_to(const Placement& to);
+  /// Of this process's spikes. The replay brings those to every other.
+  std::uint64_t logged_bytes() const;
 
   /// After each further advance(), with Replayer::fired().
   void add(std::span<const Spike> fired);
@@ -33,7 +44,9 @@ class LiveMove {
   /// When run() has stopped at `step`, and before anything is built anew. After a fault it does nothing. With
   /// equal placements, only a process that `rebuilds` needs the memory.
   void set_aside(Simulation& simulation, Step step, bool rebuilds);
-  /// Collective, in the next connect(), before the build. Gives the move back if all processes have one that
+  /// In place of that, if the application keeps the replayable state of the sources that stay by itself.
+  void stop_at(Step step);
+  /// Collective, in the next connect(). Gives the move back if all processes have one that
   /// leads to `placement`.
   static std::unique_ptr<LiveMove> confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
                                            const Placement& placement, bool rebuilds);

@@ -99,7 +99,8 @@ struct Past {
   ItemReader* end = nullptr;
   const Past* next = nullptr;  ///< Only outside a run: the following stage.
   /// Only in a LiveMove, which has one stage. The sources for which it holds need no replay: `base` has their
-  /// items without slices, and `present` their whole ones of `step`. A move's stage without steps is not
+  /// items without slices, and `present` their whole ones of `step`, unless the application has kept those
+  /// itself. A move's stage without steps is not
   /// collective.
   std::function<bool(SourceId)> has_stayed = {};
   ItemReader* present = nullptr;

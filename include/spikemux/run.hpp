@@ -29,6 +29,8 @@ class ItemWriter {
   virtual ~ItemWriter() = default;
   /// In any order, from any worker at the same time.
   virtual void add(SourceId id, ByteView item) = 0;
+  /// Otherwise it passes over that item, so you may leave it out or unfinished.
+  virtual bool wants(SourceId /*id*/) const { return true; }
 };
 
 class ItemReader {

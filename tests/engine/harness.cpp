@@ -62,6 +62,20 @@ void save_by_making_whole(Engine& engine, Step step, Items& whole) {
   engine.replayer()->make_whole(brief, whole);
 }
 
+FormerRows rows_of_former_engine(const Model& model, Communicator& communicator, Worker workers,
+                                 EngineOptions options, std::uint64_t seed) {
+  if (workers == 0) return {};
+  const Placement present = options.placement(model, communicator.size());
+  std::vector<Rank> owners = present.shards();
+  for (Rank& owner : owners) {
+    if ((seed = mix(seed + 1)) % 3 == 0) owner = mix(seed) % communicator.size();
+  }
+  options.moved = Placement::of_shards(model.neurons(), communicator.size(), present.block_size(), owners);
+  if (seed % 2 == 0) options.delivery.own_row_ns = options.delivery.own_row_ns > 0 ? 0 : 1e30;
+  const auto pool = make_thread_pool(workers);
+  return Engine(model, communicator, *pool, options).leave_rows();
+}
+
 void rejoin(Communicator& communicator) {
   try {
     communicator.barrier(Channel::main);
@@ -106,8 +120,10 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
                                  ? make_held_workers(layout.workers, step_ + transport.rank())
                                  : make_thread_pool(layout.workers);
         Communicator communicator(transport, *scheduler, {});
-        Engine engine(model_, communicator, *workers,
-                      {layout.threads, layout.compression, layout.sharing, audit_, 0, {}, layout.delivery});
+        const EngineOptions options{layout.threads, layout.compression, layout.sharing, audit_, 0, {},
+                                    layout.delivery};
+        Engine engine(model_, communicator, *workers, options,
+                      rows_of_former_engine(model_, communicator, layout.former_workers, options, last));
         communicator.join();
         if (detour > 0) {
           engine.connect();

@@ -20,6 +20,8 @@ struct Layout {
   bool apart = false;          ///< Each process is on a machine of its own, so late rows wait.
   bool holds = false;          ///< It holds the spikes of some steps back, and renews all meanwhile.
   bool holds_workers = false;  ///< See make_held_workers().
+  /// If not 0, each engine gets the rows of one with so many workers, and with partly other neurons.
+  Worker former_workers = 0;
 };
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout);

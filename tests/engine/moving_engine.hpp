@@ -17,10 +17,18 @@ class MovingEngine final : public Simulation, public RunObserver {
     begins_at_ = at;
     stops_at_ = at + steps;
   }
+  /// The first move then sends nothing.
+  void log_from_start() { logs_from_start_ = true; }
   /// After that stop. On an unchanged placement, only the processes that `rebuild` do.
-  void go_on(Step step, bool rebuilds) {
-    move_->set_aside(*engine_, step, rebuilds);
-    if (rebuilds || to_->digest() != options_.moved->digest()) engine_.reset();
+  void go_on(Step step, bool rebuilds, bool keeps_rows) {
+    const bool has_moved = to_->digest() != options_.moved->digest();
+    if (has_moved && keeps_rows && options_.moved->block_size() > 1) {
+      move_->stop_at(step);
+      former_ = engine_->leave_rows();
+    } else {
+      move_->set_aside(*engine_, step, rebuilds);
+    }
+    if (rebuilds || has_moved) engine_.reset();
     options_.moved = std::exchange(to_, {});
     stops_ = false;
   }
@@ -28,12 +36,15 @@ class MovingEngine final : public Simulation, public RunObserver {
 
   Digest connect() override {
     move_ = LiveMove::confirm(communicator_, std::move(move_), *options_.moved, !engine_);
-    if (!engine_) engine_.emplace(model_, communicator_, workers_, options_);
+    if (!engine_) engine_.emplace(model_, communicator_, workers_, options_, std::move(former_));
     is_moving_ = false;
     return engine_->connect();
   }
   std::optional<Placement> placement() const override { return options_.moved; }
-  void reset() override { engine_->reset(); }
+  void reset() override {
+    engine_->reset();
+    if (logs_from_start_) early_ = LiveMove::from_start(communicator_, *engine_, *options_.moved);
+  }
   void load(Step step, ItemReader& items) override { engine_->load(step, items); }
   void save(ItemWriter& items) override { engine_->save(items); }
   Replayer* replayer() override { return engine_->replayer(); }
@@ -45,9 +56,12 @@ class MovingEngine final : public Simulation, public RunObserver {
     if (!is_moving_ || interval.last < stops_at_ || !move_->has_arrived()) ballot.any |= under_way;
     const Ballot tally = engine_->advance(interval, ballot, record);
     if (is_moving_) move_->add(replayer()->fired());
+    if (early_) early_->add(replayer()->fired());
     if ((tally.any & under_way) == 0) stops_ = true;
     if (to_ && interval.last == begins_at_) {
-      move_ = LiveMove::begin(communicator_, *engine_, interval.last, *options_.moved, *to_, true);
+      if (early_) early_->lead_to(*to_);
+      move_ = early_ ? std::move(early_)
+                     : LiveMove::begin(communicator_, *engine_, interval.last, *options_.moved, *to_, true);
       is_moving_ = true;
     }
     return tally;
@@ -68,6 +82,9 @@ class MovingEngine final : public Simulation, public RunObserver {
   Step stops_at_ = 0;
   bool is_moving_ = false;
   bool stops_ = false;
+  bool logs_from_start_ = false;
+  FormerRows former_;
+  std::unique_ptr<LiveMove> early_;
   std::unique_ptr<LiveMove> move_;
 };
 

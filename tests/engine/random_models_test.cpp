@@ -565,6 +565,24 @@ TEST_P(RandomModels, EqualTheReferenceIfSpikesAreHeldBack) {
   });
 }
 
+TEST_P(RandomModels, EqualTheReferenceWithTheRowsOfAFormerEngine) {
+  for (std::uint64_t seed = 0; seed < (spikemux::test::is_sanitized ? 3 : 10); ++seed) {
+    Generator generator(mix(seed), GetParam());
+    const Model model = generator.model();
+    const bool audit = generator.between(0, 1) == 0;
+    Layout layout = generator.layout();
+    if (layout.delivery.block_neurons <= 1)
+      layout.delivery.block_neurons = GetParam() == Family::by_source ? 256 : 7;
+    layout.compression = Compression::on;
+    const Digest fingerprint = Trial(model, audit).run_to(1, layout).fingerprint;
+    layout.former_workers = generator.between(1, static_cast<int>(std::min(layout.threads, 8U)));
+    Trial trial(model, audit);
+    trial.run_to(model.last_step / 2, layout).run_to(model.last_step, layout);
+    EXPECT_EQ(trial.outcome, reference_outcome(model, audit)) << layout;
+    EXPECT_EQ(trial.fingerprint, fingerprint) << layout;
+  }
+}
+
 TEST(HeldSpikes, MeetTheBaselineThatAScheduleSetsAmongThem) {
   const Model model = model_from(R"(
     [[population]]

@@ -390,9 +390,16 @@ TEST_P(ReplayingRules, ReplaysOnlyWhatALiveMoveHasBrought) {
   model = with_declared_rules(R"({ distribution = "uniform", min = 0.0, max = 3.0 })", GetParam());
   const std::vector<std::vector<Rank>> owners = {
       {0, 1, 2, 0, 1, 2}, {1, 1, 2, 2, 1, 2}, {1, 1, 2, 2, 1, 2}, {1, 0, 0, 2, 1, 2}};
-  for (const DeliveryLimits& limits : {DeliveryLimits{.block_neurons = 1},
-                                       {.block_neurons = 3, .own_row_ns = 0},
-                                       {.block_neurons = 3, .own_row_ns = 1e30}}) {
+  struct Case {
+    DeliveryLimits limits;
+    bool is_from_start;
+  };
+  for (const Case& each : {Case{{.block_neurons = 1}, false},
+                           {{.block_neurons = 1}, true},
+                           {{.block_neurons = 3, .own_row_ns = 0}, false},
+                           {{.block_neurons = 3, .own_row_ns = 1e30}, false},
+                           {{.block_neurons = 3, .own_row_ns = 1e30}, true}}) {
+    const DeliveryLimits& limits = each.limits;
     const spikemux::test::Scratch folder;
     std::atomic<Digest> digest = 0;
     std::atomic<Step> end = 0;
@@ -415,13 +422,16 @@ TEST_P(ReplayingRules, ReplaysOnlyWhatALiveMoveHasBrought) {
                           .slices_at_once = 13}};
       Step step = 0;
       Step to_replay = 0;
+      if (each.is_from_start) host.log_from_start();
       for (std::size_t next = 1; next < owners.size(); ++next) {
         const Step begin = step + 300;
         host.plan_move(placement(next), begin, 500);
         const RunResult result = run(host, communicator, *disk, options, host);
         EXPECT_EQ(result.replayed_steps, to_replay);
-        host.go_on(step = result.last_step, communicator.rank() == 1);
-        to_replay = owners[next] == owners[next - 1] ? 0 : step - begin;
+        host.go_on(step = result.last_step, communicator.rank() == 1, communicator.rank() != next % 3);
+        to_replay = owners[next] == owners[next - 1]  ? 0
+                    : each.is_from_start && next == 1 ? step
+                                                      : step - begin;
       }
       end = options.last_step = step + 100;
       EXPECT_EQ(run(host, communicator, *disk, options, host).replayed_steps, to_replay);

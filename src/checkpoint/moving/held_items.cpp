@@ -14,7 +14,7 @@ HeldItems::HeldItems(Placement placement, Rank rank)
     : placement_(std::move(placement)), rank_(rank), items_(placement_.count_on(rank)) {}
 
 void HeldItems::add(SourceId id, ByteView item) {
-  if (placement_.rank_of(id) != rank_) return;
+  if (!wants(id)) return;
   const std::span<std::byte> room = take_room(item.size());
   std::ranges::copy(item, room.begin());
   items_[placement_.index_of(id)] = room;

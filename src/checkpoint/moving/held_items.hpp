@@ -17,6 +17,7 @@ class HeldItems final : public ItemWriter, public ItemReader {
 
   /// Passes over the items of other sources.
   void add(SourceId id, ByteView item) override;
+  bool wants(SourceId id) const override { return placement_.rank_of(id) == rank_; }
   void read(SourceId id, Bytes& item) override;
   ByteView of(SourceId id) const;
 
@@ -40,6 +41,7 @@ class ChosenItems final : public ItemWriter {
   void add(SourceId id, ByteView item) override {
     if (wanted_(id)) items_.add(id, item);
   }
+  bool wants(SourceId id) const override { return wanted_(id) && items_.wants(id); }
 
  private:
   ItemWriter& items_;

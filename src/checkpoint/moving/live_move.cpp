@@ -59,10 +59,10 @@ Step LiveMove::Impl::restore(Replayer& host, ItemReader& end) {
   if (!is_in_place_) {
     LogGatherer gatherer(communicator_, log_.value(), {copied_at_, step});
     gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
-    Past past{step, copied_at_, &base_.value(), [&] { return gatherer.next(); }};
+    Past past{step, copied_at_, base_ ? &*base_ : nullptr, [&] { return gatherer.next(); }};
     past.end = &end;
     past.has_stayed = [this](SourceId source) { return has_stayed(source); };
-    past.present = &present_.value();
+    past.present = present_ ? &*present_ : nullptr;
     host.replay(past);
   } else if (present_) {
     Past past{step, step, &*present_, []() -> const SpikeTrains* { return nullptr; }};
@@ -87,6 +87,23 @@ std::unique_ptr<LiveMove> LiveMove::begin(Communicator& communicator, Simulation
   return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
 }
 
+std::unique_ptr<LiveMove> LiveMove::from_start(Communicator& communicator, Simulation& simulation,
+                                               const Placement& from) {
+  if (simulation.replayer() == nullptr) throw UsageError("a live move needs a Replayer");
+  auto impl = std::make_unique<Impl>(communicator, 0, from, from);
+  simulation.replayer()->keep_also_since(0);
+  impl->log_.emplace(from, communicator.rank(), 0);
+  return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
+}
+
+void LiveMove::lead_to(const Placement& to) {
+  if (impl_->base_ || !impl_->log_) throw UsageError("only a move from the start can be given its placement");
+  impl_->to_ = to;
+  impl_->is_in_place_ = false;
+}
+
+std::uint64_t LiveMove::logged_bytes() const { return impl_->log_ ? impl_->log_->bytes() : 0; }
+
 void LiveMove::add(std::span<const Spike> fired) {
   if (impl_->log_) impl_->log_->add(fired);
 }
@@ -106,12 +123,16 @@ void LiveMove::set_aside(Simulation& simulation, Step step, bool rebuilds) {
   own.stopped_at_ = step;
 }
 
+void LiveMove::stop_at(Step step) {
+  if (has_arrived()) impl_->stopped_at_ = step;
+}
+
 std::unique_ptr<LiveMove> LiveMove::confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
                                             const Placement& placement, bool rebuilds) {
   Digest own = 0;
-  if (const Impl* impl = move ? move->impl_.get() : nullptr; impl != nullptr && impl->stopped_at_ &&
-                                                             impl->to_.digest() == placement.digest() &&
-                                                             (impl->present_ || !rebuilds))
+  if (const Impl* impl = move ? move->impl_.get() : nullptr;
+      impl != nullptr && impl->stopped_at_ && impl->to_.digest() == placement.digest() &&
+      (impl->present_ || !impl->is_in_place_ || !rebuilds))
     own = mix(mix(mix(impl->from_.digest()) + impl->copied_at_) + *impl->stopped_at_) | 1;
   const std::vector<std::uint64_t> most =
       all_reduce(communicator, Channel::main, {own, ~own}, Reduction::max);

@@ -26,6 +26,16 @@ constexpr std::uint32_t overflow_vote = 1U << 16;
 
 }  // namespace
 
+struct FormerRows::Parts {
+  std::unique_ptr<Network> network;
+  std::vector<Bytes> histories;  ///< By position.
+};
+
+FormerRows::FormerRows() = default;
+FormerRows::FormerRows(FormerRows&&) noexcept = default;
+FormerRows& FormerRows::operator=(FormerRows&&) noexcept = default;
+FormerRows::~FormerRows() = default;
+
 // An interval is two parallel regions: the workers update, and then deliver its spikes as those come.
 //
 // If the interval before has left late rows, the two are one, and a worker reads those while others still
@@ -51,13 +61,14 @@ constexpr std::uint32_t overflow_vote = 1U << 16;
 // interval can catch up in the next.
 class Engine::Impl final : public Replayer {
  public:
-  Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
+  Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options,
+       std::unique_ptr<Network> former)
       : model_(model),
         communicator_(communicator),
         workers_(workers),
         audit_(options.audit),
         on_overflow_(options.on_overflow),
-        network_(model, communicator, workers, options),
+        own_network_(std::make_unique<Network>(model, communicator, workers, options, std::move(former))),
         input_(network_.geometry(), network_.grid(), workers, network_.synapses_by_port()),
         neurons_(network_, workers, input_),
         normalizing_(network_, workers),
@@ -83,6 +94,23 @@ class Engine::Impl final : public Replayer {
       stop_idling();
     } catch (...) {  // No later interval needs what failed.
     }
+  }
+
+  FormerRows::Parts leave_rows() {
+    if (network_.blocks() == nullptr) return {};
+    std::vector<Bytes> histories(learns() ? network_.share().neurons().size() : 0);
+    if (learns()) {
+      skip_learned_weights(network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double>) {
+        const std::uint32_t position = network_.share().first_position(worker) + index;
+        ByteWriter out(histories[position]);
+        neurons_.history()->save(position, out);
+      });
+    }
+    return {std::move(own_network_), std::move(histories)};
+  }
+  bool has_former_rows() const { return network_.has_carried(); }
+  void keep_histories(Share former, std::vector<Bytes> histories) {
+    weight_replay_.keep_histories(std::move(former), std::move(histories));
   }
 
   Digest connect() {
@@ -567,7 +595,8 @@ class Engine::Impl final : public Replayer {
   bool records_weights_ = has_weight_recorder(model_.recorders);
   std::vector<WeightEvent> weight_events_;  // until they are taken
   std::vector<Sample> event_samples_;       // those of later portions, descending
-  Network network_;
+  std::unique_ptr<Network> own_network_;    // until leave_rows()
+  Network& network_ = *own_network_;
   PortInputs input_;
   std::optional<PortInputs> expected_input_;  // from the first BriefInput on
   Neurons neurons_;
@@ -621,17 +650,30 @@ class Engine::Impl final : public Replayer {
   VitalsMeter vitals_{network_, workers_, communicator_.rank()};
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   Step first_step_ = 0;
-  bool changed_ = false;        // since step 0
-  bool is_mid_replay_ = false;  // so that the weights are of another step than the rest
+  bool changed_ = network_.has_carried();  // since step 0
+  bool is_mid_replay_ = false;             // so that the weights are of another step than the rest
   std::uint64_t deliveries_at_start_ = 0;
   Digest earlier_digest_ = 0;  // of deliverers that a change has replaced
   Duration advance_time_{};
   Duration sample_time_{};
 };
 
-Engine::Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
-    : impl_(std::make_unique<Impl>(model, communicator, workers, options)) {}
+Engine::Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options,
+               FormerRows former) {
+  FormerRows::Parts parts = former.parts_ ? std::move(*former.parts_) : FormerRows::Parts();
+  std::optional<Share> share;
+  if (parts.network) share = parts.network->share();
+  impl_ = std::make_unique<Impl>(model, communicator, workers, options, std::move(parts.network));
+  if (share) impl_->keep_histories(std::move(*share), std::move(parts.histories));
+}
 Engine::~Engine() = default;
+
+FormerRows Engine::leave_rows() {
+  FormerRows rows;
+  rows.parts_ = std::make_unique<FormerRows::Parts>(impl_->leave_rows());
+  return rows;
+}
+bool Engine::has_former_rows() const { return impl_->has_former_rows(); }
 
 Digest Engine::connect() { return impl_->connect(); }
 void Engine::reset() { impl_->reset(); }

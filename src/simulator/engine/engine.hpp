@@ -90,11 +90,33 @@ using TraceVisitor = std::function<void(Worker, const LearningSynapse&, const So
 
 struct Vitals;
 
+/// What an engine leaves to the next of its process: see Engine::leave_rows().
+class FormerRows {
+ public:
+  FormerRows();
+  FormerRows(FormerRows&&) noexcept;
+  FormerRows& operator=(FormerRows&&) noexcept;
+  ~FormerRows();
+
+ private:
+  friend class Engine;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
 class Engine final : public PortionedSimulation {
  public:
   /// Builds the neurons and their incoming synapses, without communicating. Keeps all three references.
-  Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
+  /// `former` rows must be of the same model, and of options that differ only by the placement and the hubs.
+  Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options,
+         FormerRows former = {});
   ~Engine() override;
+
+  /// If it has blocks, the next engine takes the synapses of those that stay from these, and need not draw
+  /// them. Only the destructor may follow.
+  FormerRows leave_rows();
+  /// Whether it has taken them. It then has their learned weights, and a move needs no Past::present.
+  bool has_former_rows() const;
 
   Digest connect() override;
   void reset() override;

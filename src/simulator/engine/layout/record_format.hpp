@@ -50,6 +50,8 @@ struct AddressFormat {
   Step min_delay = 0;
   unsigned target_bits = 0;
   unsigned delay_bits = 0;
+
+  friend bool operator==(const AddressFormat&, const AddressFormat&) = default;
 };
 
 struct RecordFormat : AddressFormat {

@@ -62,6 +62,8 @@ class RowTypes {
   bool is_mixed(SynapseType row_type) const { return kinds_[row_type].is_mixed; }
   bool is_late(SynapseType row_type) const { return kinds_[row_type].is_late; }
 
+  friend bool operator==(const RowTypes&, const RowTypes&) = default;
+
  private:
   struct Kind {
     SynapseType model_type = 0;
@@ -71,6 +73,8 @@ class RowTypes {
     std::optional<SynapseType> late_part = {};
     std::optional<SynapseType> pooled_part = {};
     std::optional<SynapseType> whole = {};
+
+    friend bool operator==(const Kind&, const Kind&) = default;
   };
 
   void add_pooled_parts();

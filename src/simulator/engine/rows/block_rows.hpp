@@ -25,6 +25,11 @@ class SourceCounters {
     return {counters_.data() + firsts_[feed], firsts_[feed + 1] - firsts_[feed]};
   }
 
+  std::uint32_t& at(SynapseType type, SourceId source) {
+    const std::size_t feed = feed_of(type, source);
+    return of(feed)[source - feeds_[feed].sources.first];
+  }
+
   /// Calls visit(i, feed, counter) for each of the sources.
   template <class Visit>
   void for_each(SynapseType type, std::span<const SourceId> sources, Visit visit) {

@@ -33,7 +33,7 @@ std::vector<bool> targets_of_absent_learning(const Model& model, const Placement
 }  // namespace
 
 Network::Network(const Model& model, Communicator& communicator, Workers& workers,
-                 const EngineOptions& options)
+                 const EngineOptions& options, std::unique_ptr<Network> former)
     : model_(model),
       placement_(options.placement(model, communicator.size())),
       share_(placement_, communicator.rank(), even_threads(options, workers.size()), workers.size()),
@@ -49,7 +49,9 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       has_absent_learning_(targets_of_absent_learning(model, placement_, communicator.rank(), share_)),
       owns_onto_(has_own_values(model) ? share_.neurons().size() : 0) {
   std::vector<StretchMeter> stretches(row_types_.size());
-  placement_.block_size() > 1 ? build_blocks(workers, options, stretches)
+  has_carried_ = former && can_carry_from(*former);
+  if (!has_carried_) former.reset();
+  placement_.block_size() > 1 ? build_blocks(workers, options, stretches, former.get())
                               : build_in_exchange(workers, options, stretches);
   for (SynapseType type = 0; type < stores_.size(); ++type) {
     if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();

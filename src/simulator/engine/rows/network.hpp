@@ -13,13 +13,19 @@
 
 namespace spikemux::sim {
 
+class BlockCarrier;
 class DrawnSynapses;
 class SourceBins;
 class StretchMeter;
 
 class Network {
  public:
-  Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
+  /// It may take the synapses of the blocks that a `former` network has too, with their learned weights. That
+  /// must be of the same model, and differ in its options only by the placement and the hubs.
+  Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options,
+          std::unique_ptr<Network> former = nullptr);
+  /// Whether it has done so.
+  bool has_carried() const { return has_carried_; }
 
   /// Collective, in every epoch.
   void connect(Communicator& communicator);
@@ -102,19 +108,28 @@ class Network {
 
     std::uint32_t position(std::uint32_t nth) const { return nth * stride + first_position; }
   };
+  /// What a later network must know of a block, beside its rows.
+  struct BuiltBlock {
+    std::vector<Feed> feeds = {};  ///< All that it has not given to the pool.
+    Step longest_delay = 0;
+    Digest digest = 0;
+    std::vector<bool> is_sorted = {};  ///< By the feeds that have rows.
+  };
   /// Gives each connection a slot, and the target's bits of its record.
   using Locate = std::function<void(SynapseType row_type, const ConnectionBatch&, Slot*, std::uint32_t*)>;
 
   /// Both set the geometry, and make and fill the stores.
   void build_in_exchange(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
-  void build_blocks(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
-  /// By block, and then the pool's.
-  std::vector<std::vector<Feed>> find_feeds(Workers& workers, const EngineOptions& options) const;
+  void build_blocks(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches,
+                    Network* former);
+  bool can_carry_from(const Network& former) const;
+  /// Sets the blocks' own, and returns the pool's. Here and below, `carrier` may be null.
+  std::vector<Feed> find_feeds(Workers& workers, const EngineOptions& options, const BlockCarrier* carrier);
   InputGeometry::Process process(Step longest_delay) const;
   void make_stores(Step longest_delay, const EngineOptions& options);
   /// Both return the longest delay.
-  Step count_in_blocks(Workers& workers, std::span<const std::vector<Feed>> feeds,
-                       std::span<SourceCounters> counters);
+  Step count_in_blocks(Workers& workers, std::span<const Feed> pooled, std::span<SourceCounters> counters,
+                       BlockCarrier* carrier);
   Step count_connections(Workers& workers, SourceBins& bins);
   void map_pages(Workers& workers);
   /// These four return their term of the digest.
@@ -122,6 +137,7 @@ class Network {
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
+  void carry_block(std::uint32_t block, BlockCarrier& carrier);
   bool may_have_stretches(SynapseType type, const EngineOptions& options) const;
   /// These add a sample of each type's sorted rows to its meter.
   void sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options,
@@ -138,6 +154,8 @@ class Network {
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;
   std::unique_ptr<BlockRows> blocks_;
+  std::vector<BuiltBlock> built_;
+  bool has_carried_ = false;
   std::shared_ptr<const DrawnSynapses> drawn_;
   double shortest_part_due_ = infinity;
   Step longest_delay_ = 0;

@@ -1,5 +1,8 @@
 #include "simulator/engine/rows/synapse_store.hpp"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "spikemux/prefetch.hpp"
@@ -9,6 +12,13 @@ namespace {
 
 /// Nearly every write misses the cache, so ask for its line this many writes ahead.
 constexpr std::size_t write_ahead = 32;
+
+void release_pages(std::span<std::byte> bytes) {
+  static const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  const std::size_t head = -reinterpret_cast<std::uintptr_t>(bytes.data()) % page;
+  if (bytes.size() >= head + page)
+    madvise(bytes.data() + head, (bytes.size() - head) / page * page, MADV_DONTNEED);
+}
 
 template <class Address, class Write>
 void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
@@ -24,6 +34,11 @@ void SynapseStore::touch(Worker part, Worker parts) {
   const std::size_t pages = records_.size() / page_bytes;
   for (std::size_t nth = pages * part / parts; nth < pages * (part + 1) / parts; ++nth)
     records_[nth * page_bytes] = {};
+}
+
+void SynapseStore::release(Slot first, Slot end) {
+  release_pages({record(first), record(end)});
+  if (doubles_.size() > 0) release_pages(std::as_writable_bytes(doubles().subspan(first, end - first)));
 }
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,

@@ -53,6 +53,7 @@ class SynapseStore {
   LearnedWeights learned(Slot slot) { return {record(slot) + format_.bytes, record_bytes_}; }
   /// By slot: as in ConnectionBatch::doubles. Empty unless InputGrid::has_doubles().
   std::span<const double> doubles() const { return doubles_; }
+  std::span<double> doubles() { return doubles_; }
   std::span<SourceTrace> traces() { return traces_; }
   IndividualStore& individual() { return individual_; }
   /// By slot. Empty unless they are listed.
@@ -61,6 +62,8 @@ class SynapseStore {
   /// Has one of so many equal parts of its pages mapped. If workers that write at random meet at a fresh huge
   /// page, each clears one of its own.
   void touch(Worker part, Worker parts);
+  /// Gives the system back the pages that hold only these slots, which nobody may use again.
+  void release(Slot first, Slot end);
   /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
   void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
            std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch);

@@ -8,9 +8,14 @@ namespace {
 
 /// Calls visit(block, whole feed), also for the pool.
 template <class Visit>
-void for_each_learning_feed(Network& network, const Visit& visit) {
+void for_each_learning_feed(Network& network, std::span<const std::uint8_t> chosen, const Visit& visit) {
   const BlockRows& rows = *network.blocks();
+  const Share& share = network.share();
   for (std::uint32_t block = 0; block <= rows.pool(); ++block) {
+    if (block < rows.pool() && !chosen.empty() &&
+        std::ranges::count(chosen.subspan(share.position_of_block(block), share.of_block(block).size()), 1) ==
+            0)
+      continue;
     for (const RowIndex* index = rows.indices(block).data(); const Feed& feed : rows.feeds(block)) {
       if (learns(network.stores()[feed.type].type())) visit(block, FeedPart{feed.type, index, feed.sources});
       ++index;
@@ -27,20 +32,24 @@ bool pool_learns(Network& network) {
          });
 }
 
-std::vector<std::vector<FeedPart>> own_feed_parts(Network& network) {
+std::vector<std::vector<FeedPart>> own_feed_parts(Network& network, std::span<const std::uint8_t> chosen) {
   std::vector<std::vector<FeedPart>> parts(network.share().workers());
-  for_each_learning_feed(
-      network, [&](std::uint32_t block, FeedPart feed) { parts[block % parts.size()].push_back(feed); });
+  for_each_learning_feed(network, chosen, [&](std::uint32_t block, FeedPart feed) {
+    parts[block % parts.size()].push_back(feed);
+  });
   return parts;
 }
 
-std::vector<std::vector<FeedPart>> shared_feed_parts(Network& network, std::uint64_t synapses,
+std::vector<std::vector<FeedPart>> shared_feed_parts(Network& network, std::span<const std::uint8_t> chosen,
                                                      Worker readers) {
+  std::uint64_t synapses = 0;
+  for_each_learning_feed(network, chosen,
+                         [&](std::uint32_t, FeedPart feed) { synapses += feed.index->synapses(); });
   // The pool has nothing for a block among the sources of that block's own feeds. So once it is cut at their
   // bounds, no two parts with synapses onto one neuron overlap.
   std::set<SourceId> bounds = {~SourceId{0}};
   std::vector<FeedPart> all;
-  for_each_learning_feed(network, [&](std::uint32_t block, FeedPart feed) {
+  for_each_learning_feed(network, chosen, [&](std::uint32_t block, FeedPart feed) {
     const auto [first, end] = feed.sources;
     const bool is_pool = block == network.blocks()->pool();
     if (!is_pool) bounds.insert({first, end});

@@ -13,12 +13,13 @@ struct FeedPart {
 
 bool pool_learns(Network& network);
 
-/// By worker, for a process whose pool does not learn.
-std::vector<std::vector<FeedPart>> own_feed_parts(Network& network);
+/// By worker, for a process whose pool does not learn. Unless `chosen` is empty, both leave out the own feeds
+/// of the blocks in which it has no position.
+std::vector<std::vector<FeedPart>> own_feed_parts(Network& network, std::span<const std::uint8_t> chosen);
 
 /// By reader, with about as many synapses for each. One reader after another, they have each neuron's
 /// synapses in the order of its stored list.
-std::vector<std::vector<FeedPart>> shared_feed_parts(Network& network, std::uint64_t synapses,
+std::vector<std::vector<FeedPart>> shared_feed_parts(Network& network, std::span<const std::uint8_t> chosen,
                                                      Worker readers);
 
 }  // namespace spikemux::sim

@@ -23,17 +23,22 @@ std::uint64_t learning_synapses(const Network& network) {
 /// The lists of the neurons with some consecutive indices, on all workers.
 class WeightLists {
  public:
-  WeightLists(Network& network, Workers& workers, Slices slices, LargeArray<double>& room)
+  /// `chosen` is by position, and empty for all.
+  WeightLists(Network& network, Workers& workers, Slices slices, LargeArray<double>& room,
+              std::span<const std::uint8_t> chosen = {})
       : network_(network),
         share_(network.share()),
         workers_(workers),
-        runs_(network, learning_synapses(network), slices) {
+        chosen_(chosen),
+        runs_(network, learning_synapses(network), slices, chosen) {
     const auto doubles = static_cast<double>(doubles_onto(0, share_.largest()));
     if (doubles > 0) count(slices != all_slices);
     std::uint64_t longest = 0;
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
       longest = std::max(longest, doubles_onto(index, index + 1));
-    const double budget = workers.size() * weight_list_bytes(doubles / workers.size()) / sizeof(double);
+    const auto of_all = static_cast<double>(learned_weight_bytes(network) / sizeof(double));
+    const double budget =
+        std::min(doubles, workers.size() * weight_list_bytes(of_all / workers.size()) / sizeof(double));
     const std::size_t size = static_cast<std::size_t>(budget) + longest;
     if (room.size() < size) room = LargeArray<double>(size + longest / 2);
     weights_ = std::span(room).first(size);
@@ -66,31 +71,32 @@ class WeightLists {
     if (used_ == 0) return;
     for_each_reader([&](Worker reader) {
       std::vector<double*> own = cursors_of(reader);
-      runs_.read(reader, first_, width_,
-                 [&, cursors = own.data(), index_bits = network_.geometry().index_bits, first = first_,
-                  width = width_, has_all = width_ == share_.largest()](const LearningRecords piece) {
-                   const auto nth_of = [=](std::uint32_t position) {
-                     return position % (1U << index_bits) - first;
-                   };
-                   const auto pair_at = [&](std::size_t i) {
-                     const std::uint32_t position = piece.target(i);
-                     double*& in_list = cursors[(position >> index_bits) * width + nth_of(position)];
-                     prefetch_to_write(in_list + line_bytes / sizeof(double));
-                     in_list = piece.pair_with(i, in_list, pair);
-                   };
-                   if (has_all) {
-                     for (std::size_t i = 0; i < piece.size; ++i) pair_at(i);
-                     return;
-                   }
-                   std::array<std::size_t, records_per_piece> chosen;
-                   std::size_t count = 0;
+      runs_.read(
+          reader, first_, width_,
+          [&, cursors = own.data(), index_bits = network_.geometry().index_bits, first = first_,
+           width = width_, has_all = width_ == share_.largest() && chosen_.empty(),
+           is_chosen = chosen_.data()](const LearningRecords piece) {
+            const auto nth_of = [=](std::uint32_t position) { return position % (1U << index_bits) - first; };
+            const auto pair_at = [&](std::size_t i) {
+              const std::uint32_t position = piece.target(i);
+              double*& in_list = cursors[(position >> index_bits) * width + nth_of(position)];
+              prefetch_to_write(in_list + line_bytes / sizeof(double));
+              in_list = piece.pair_with(i, in_list, pair);
+            };
+            if (has_all) {
+              for (std::size_t i = 0; i < piece.size; ++i) pair_at(i);
+              return;
+            }
+            std::array<std::size_t, records_per_piece> chosen;
+            std::size_t count = 0;
 #pragma GCC unroll 8
-                   for (std::size_t i = 0; i < piece.size; ++i) {
-                     chosen[count] = i;
-                     count += nth_of(piece.target(i)) < width ? 1 : 0;
-                   }
-                   for (const std::size_t i : std::span(chosen).first(count)) pair_at(i);
-                 });
+            for (std::size_t i = 0; i < piece.size; ++i) {
+              chosen[count] = i;
+              const std::uint32_t position = piece.target(i);
+              count += (nth_of(position) < width ? 1 : 0) & (is_chosen != nullptr ? is_chosen[position] : 1);
+            }
+            for (const std::size_t i : std::span(chosen).first(count)) pair_at(i);
+          });
     });
   }
 
@@ -113,6 +119,7 @@ class WeightLists {
   }
 
   std::uint32_t length_at(std::uint32_t position) const {
+    if (!chosen_.empty() && chosen_[position] == 0) return 0;
     return lengths_.empty() ? network_.learned_onto(position) : lengths_[position];
   }
 
@@ -155,7 +162,7 @@ class WeightLists {
     for (Worker owner = shared ? 0 : reader; owner < (shared ? workers_.size() : reader + 1); ++owner) {
       for_own_lists(owner, [&](std::uint32_t index, std::span<double> list) {
         const std::size_t skipped = shared ? earlier_[reader][share_.first_position(owner) + index] : 0;
-        cursors[owner * width_ + index - first_] = list.data() + skipped;
+        cursors[owner * width_ + index - first_] = list.data() + (list.empty() ? 0 : skipped);
       });
     }
     return cursors;
@@ -165,6 +172,7 @@ class WeightLists {
   const Share& share_;
   Workers& workers_;
   std::span<const std::uint32_t> lengths_;  // by position, unless the lists have all slices
+  std::span<const std::uint8_t> chosen_;
   LearningRuns runs_;
   std::vector<std::vector<std::uint32_t>> earlier_;  // by reader and position: the earlier readers' synapses
   std::span<double> weights_;
@@ -189,6 +197,14 @@ void in_turns(Network& network, Workers& workers, Slices slices, LargeArray<doub
     });
   }
   for (WeightLists lists(network, workers, slices, room); lists.next();) turn(lists);
+}
+
+template <class Turn>
+void in_turns(Network& network, Workers& workers, const IsChosen& is_chosen, const Turn& turn) {
+  std::vector<std::uint8_t> chosen(network.share().neurons().size());
+  std::ranges::transform(network.share().neurons(), chosen.begin(), is_chosen);
+  LargeArray<double> room;
+  for (WeightLists lists(network, workers, all_slices, room, chosen); lists.next();) turn(lists);
 }
 
 }  // namespace
@@ -239,6 +255,22 @@ void write_learned_weights(Network& network, Workers& workers, const WeightList&
                            LargeArray<double>* kept_room) {
   LargeArray<double> room;
   in_turns(network, workers, slices, kept_room != nullptr ? *kept_room : room, fill, [&](auto& lists) {
+    lists.for_each_list(fill);
+    lists.for_each_weight(into_store);
+  });
+}
+
+void read_chosen_weights(Network& network, Workers& workers, const IsChosen& is_chosen,
+                         const WeightList& take) {
+  in_turns(network, workers, is_chosen, [&](WeightLists& lists) {
+    lists.for_each_weight(into_list);
+    lists.for_each_list(take);
+  });
+}
+
+void write_chosen_weights(Network& network, Workers& workers, const IsChosen& is_chosen,
+                          const WeightList& fill) {
+  in_turns(network, workers, is_chosen, [&](WeightLists& lists) {
     lists.for_each_list(fill);
     lists.for_each_weight(into_store);
   });

@@ -22,6 +22,12 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
                           Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill,
                            Slices slices = all_slices, LargeArray<double>* kept_room = nullptr);
+/// The same for some neurons, in less time. The others' lists are empty, and they keep their weights.
+using IsChosen = std::function<bool(SourceId)>;
+void read_chosen_weights(Network& network, Workers& workers, const IsChosen& is_chosen,
+                         const WeightList& take);
+void write_chosen_weights(Network& network, Workers& workers, const IsChosen& is_chosen,
+                          const WeightList& fill);
 /// A list that is left as it is keeps its weights.
 void change_learned_weights(Network& network, Workers& workers, const WeightList& change, Slices slices,
                             LargeArray<double>& room);

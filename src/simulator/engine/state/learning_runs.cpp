@@ -23,14 +23,16 @@ Worker count_readers(Network& network, std::uint64_t synapses) {
 
 }  // namespace
 
-LearningRuns::LearningRuns(Network& network, std::uint64_t synapses, Slices slices)
+LearningRuns::LearningRuns(Network& network, std::uint64_t synapses, Slices slices,
+                           std::span<const std::uint8_t> chosen)
     : network_(network),
       synapses_(synapses),
       slices_(slices),
       are_shared_(network.geometry().shares_rows || pool_learns(network)),
       kept_(count_readers(network, synapses)) {
   if (network.blocks() != nullptr)
-    feed_parts_ = are_shared_ ? shared_feed_parts(network, synapses, readers()) : own_feed_parts(network);
+    feed_parts_ =
+        are_shared_ ? shared_feed_parts(network, chosen, readers()) : own_feed_parts(network, chosen);
 }
 
 void LearningRuns::list_runs(Worker reader, std::uint32_t first, std::uint32_t width,

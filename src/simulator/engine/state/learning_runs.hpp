@@ -15,8 +15,9 @@ namespace spikemux::sim {
 /// workers' synapses are cut into consecutive parts, one for each reader.
 class LearningRuns {
  public:
-  /// `synapses` counts those of all slices.
-  LearningRuns(Network& network, std::uint64_t synapses, Slices slices);
+  /// `synapses` counts those of all slices. It may leave out the neurons that are not `chosen`, by position.
+  LearningRuns(Network& network, std::uint64_t synapses, Slices slices,
+               std::span<const std::uint8_t> chosen = {});
 
   /// Otherwise the readers are the workers, and each has only its own neurons' synapses.
   bool are_shared() const { return are_shared_; }

@@ -36,7 +36,12 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, Bri
     save_neuron(worker, index, weights, items, brief);
   };
   individual_.gather_traces();
-  read_learned_weights(network_, workers_, save, slices, &list_room_);
+  const auto is_wanted = [&](SourceId neuron) { return items.wants(neuron); };
+  if (slices == all_slices && !std::ranges::all_of(share_.neurons(), is_wanted)) {
+    read_chosen_weights(network_, workers_, is_wanted, save);
+  } else {
+    read_learned_weights(network_, workers_, save, slices, &list_room_);
+  }
   if (slices == all_slices) list_room_ = {};
   saved_volleys_.reset();
   saved_spikes_.reset();

@@ -66,8 +66,8 @@ void for_each_position(const Network& network, Workers& workers, const Visit& vi
   });
 }
 
-void load_history(const StoredNeuron& stored, std::uint32_t position, SpikeHistory& history) {
-  if (ByteReader in(stored.history); !in.empty()) history.load(position, in);
+void load_history(ByteView stored, std::uint32_t position, SpikeHistory& history) {
+  if (ByteReader in(stored); !in.empty()) history.load(position, in);
 }
 
 void load_factors(Network& network, Workers& workers, const Past& past, ReplayTargets& targets) {
@@ -132,10 +132,14 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
   Stages& stages = stages_.value();
   if (past.base != nullptr) {
     load_base(communicator, past);
-  } else if (!are_first || &model != &network_.model()) {
+  } else if (!past.has_stayed && (!are_first || &model != &network_.model())) {
     draw_first_weights(model, network_, workers_);
   }
-  ReplayTargets targets(model, network_.share().neurons(), targets_, stages.history);
+  std::vector<std::uint32_t> positions = targets_;
+  if (past.has_stayed)
+    std::erase_if(positions,
+                  [&](std::uint32_t at) { return past.has_stayed(network_.share().neurons()[at]); });
+  ReplayTargets targets(model, network_.share().neurons(), positions, stages.history);
   if (RoundFactors::count(model, past.base_step, past.step) > 0)
     load_factors(network_, workers_, past, targets);
   Shortcuts& shortcuts = stages.shortcuts;
@@ -144,6 +148,7 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
   if (is_last && past.shortcuts.empty()) stages.list_room = {};
   LearningRows rows(network_, past.needed);
   while (const SpikeTrains* trains = past.next_spikes()) {
+    if (past.has_stayed && positions.empty()) continue;  // The others need only its spikes.
     targets.tabulate_decays();
     PartSpikes spikes(model.synapse_types, *trains);
     do replay_part(past, spikes, rows, targets);
@@ -155,6 +160,30 @@ void WeightReplay::run_stage(Communicator& communicator, const Past& past, Spike
     for_each_position(network_, workers_,
                       [&](std::uint32_t position) { history.swap_spikes(position, stages.history); });
   stages_.reset();
+  if (past.has_stayed) load_stayers(past, history);
+  former_histories_ = {};
+}
+
+void WeightReplay::keep_histories(Share former, std::vector<Bytes> histories) {
+  former_share_ = std::move(former);
+  former_histories_ = std::move(histories);
+}
+
+void WeightReplay::load_stayers(const Past& past, SpikeHistory& history) {
+  std::vector<Bytes> items(workers_.size());
+  const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    const std::uint32_t position = position_of(network_, worker, index);
+    const SourceId neuron = network_.share().neurons()[position];
+    if (!past.has_stayed(neuron)) return;
+    if (past.present == nullptr)
+      return load_history(former_histories_.at(former_share_.value().position_of(neuron)), position, history);
+    past.present->read(neuron, items[worker]);
+    const StoredNeuron present(network_.model(), neuron, items[worker]);
+    present.copy_weights(weights);
+    load_history(present.history, position, history);
+  };
+  past.present != nullptr ? write_chosen_weights(network_, workers_, past.has_stayed, load)
+                          : skip_learned_weights(network_, workers_, load);
 }
 
 void WeightReplay::begin(const Model& model, SpikeHistory& history) {
@@ -193,25 +222,21 @@ void WeightReplay::load_base(Communicator& communicator, const Past& past) {
   const Model& model = stages.model;
   const Slices beginning = past.stored & past.needed;
   std::vector<Bytes> buffers(workers_.size());
-  std::vector<Bytes> presents(workers_.size());
+  const auto is_replayed = [&](SourceId neuron) { return !past.has_stayed || !past.has_stayed(neuron); };
   const auto load = [&](Worker worker, std::uint32_t index, std::span<double> weights) {
     const std::uint32_t position = position_of(network_, worker, index);
     const SourceId neuron = network_.share().neurons()[position];
     past.base->read(neuron, buffers[worker]);
     const StoredNeuron stored(model, neuron, buffers[worker]);
-    if (past.has_stayed && past.has_stayed(neuron)) {
-      past.present->read(neuron, presents[worker]);
-      const StoredNeuron present(model, neuron, presents[worker]);
-      present.copy_weights(weights);
-      load_history(present, position, stages.history);  // for the old spikes, which the base lacks
-    } else {
+    if (is_replayed(neuron)) {
       stored.copy_weights(weights);
+      load_history(stored.history, position, stages.history);
     }
-    load_history(stored, position, stages.history);
     stages.modulations.load(model, neuron, stored.modulations);
     if (ByteReader in(stored.traces); !in.empty() && is_in(beginning, neuron)) traces_.load(position, in);
   };
-  write_learned_weights(network_, workers_, load, past.stored, &stages.list_room);
+  past.has_stayed ? write_chosen_weights(network_, workers_, is_replayed, load)
+                  : write_learned_weights(network_, workers_, load, past.stored, &stages.list_room);
   if (past.base_step == past.step && past.needed == all_slices) return;  // Else a later stage needs them.
   share_modulations(model, network_.placement(), communicator, stages.modulations);
   traces_.restore_rows(communicator, workers_, beginning);

@@ -26,6 +26,9 @@ class WeightReplay {
   /// Collective. Changes the weights and all traces. After the last stage, `history` has the past spikes that
   /// those wait for. `are_first` if the weights are as the network was built.
   void run_stage(Communicator& communicator, const Past& past, SpikeHistory& history, bool are_first);
+  /// For a move's replay without Past::present: each neuron's history in the former engine, by its position
+  /// there.
+  void keep_histories(Share former, std::vector<Bytes> histories);
   /// See Replayer::listens_to().
   bool listens_to(SourceId source) const { return is_heard_[source]; }
 
@@ -53,6 +56,8 @@ class WeightReplay {
   void find_targets_and_sources();
   /// Collective.
   void load_base(Communicator& communicator, const Past& past);
+  /// At the end of a move's replay.
+  void load_stayers(const Past& past, SpikeHistory& history);
   void replay_part(const Past& past, const PartSpikes& spikes, LearningRows& rows, ReplayTargets& targets);
   void advance_traces(const PartSpikes& spikes, Slices slices);
 
@@ -61,6 +66,8 @@ class WeightReplay {
   SourceTraces& traces_;
   Step step_ = 0;  // of the last stage
   std::optional<Stages> stages_;
+  std::optional<Share> former_share_;
+  std::vector<Bytes> former_histories_;
   // Both from the first replay on.
   std::vector<std::uint32_t> targets_;  // the positions that keep their spikes
   std::vector<bool> is_heard_;          // by source
