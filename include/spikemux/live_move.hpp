@@ -20,9 +20,8 @@ namespace spikemux {
 class LiveMove {
  public:
   /// Collective, when `simulation` has advanced to `step`. Its Replayer must have slices, and know
-  /// Past::has_stayed. Null if any process lacks the memory, or would both gain and lose sources. The
-  /// placements may be equal, for a stop in which some processes build anew. It takes Channel::checkpoint
-  /// until end_sending().
+  /// Past::has_stayed. Null if any process lacks the memory, or would both gain and lose sources. It takes
+  /// Channel::checkpoint until end_sending().
   static std::unique_ptr<LiveMove> begin(Communicator& communicator, Simulation& simulation, Step step,
                                          const Placement& from, const Placement& to, bool has_memory);
   /// When `simulation` is at step 0, for a move that sends nothing. It only logs the spikes, until lead_to().
@@ -41,15 +40,14 @@ class LiveMove {
   bool has_arrived() const;
   /// In Simulation::close(). What has not arrived by then never does.
   void end_sending();
-  /// When run() has stopped at `step`, and before anything is built anew. After a fault it does nothing. With
-  /// equal placements, only a process that `rebuilds` needs the memory.
-  void set_aside(Simulation& simulation, Step step, bool rebuilds);
+  /// When run() has stopped at `step`, and before anything is built anew. After a fault it does nothing.
+  void set_aside(Simulation& simulation, Step step);
   /// In place of that, if the application keeps the replayable state of the sources that stay by itself.
   void stop_at(Step step);
   /// Collective, in the next connect(). Gives the move back if all processes have one that
   /// leads to `placement`.
   static std::unique_ptr<LiveMove> confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
-                                           const Placement& placement, bool rebuilds);
+                                           const Placement& placement);
 
   class Impl;
   /// For the library's own layers.

@@ -100,8 +100,7 @@ struct Past {
   const Past* next = nullptr;  ///< Only outside a run: the following stage.
   /// Only in a LiveMove, which has one stage. The sources for which it holds need no replay: `base` has their
   /// items without slices, and `present` their whole ones of `step`, unless the application has kept those
-  /// itself. A move's stage without steps is not
-  /// collective.
+  /// itself.
   std::function<bool(SourceId)> has_stayed = {};
   ItemReader* present = nullptr;
   /// All that come after `base_step`, oldest first. A result of next_spikes() ends at each one's step.

@@ -19,23 +19,22 @@ class MovingEngine final : public Simulation, public RunObserver {
   }
   /// The first move then sends nothing.
   void log_from_start() { logs_from_start_ = true; }
-  /// After that stop. On an unchanged placement, only the processes that `rebuild` do.
-  void go_on(Step step, bool rebuilds, bool keeps_rows) {
-    const bool has_moved = to_->digest() != options_.moved->digest();
-    if (has_moved && keeps_rows && options_.moved->block_size() > 1) {
+  /// After that stop.
+  void go_on(Step step, bool keeps_rows) {
+    if (keeps_rows && options_.moved->block_size() > 1) {
       move_->stop_at(step);
       former_ = engine_->leave_rows();
     } else {
-      move_->set_aside(*engine_, step, rebuilds);
+      move_->set_aside(*engine_, step);
     }
-    if (rebuilds || has_moved) engine_.reset();
+    engine_.reset();
     options_.moved = std::exchange(to_, {});
     stops_ = false;
   }
   Engine& engine() { return *engine_; }
 
   Digest connect() override {
-    move_ = LiveMove::confirm(communicator_, std::move(move_), *options_.moved, !engine_);
+    move_ = LiveMove::confirm(communicator_, std::move(move_), *options_.moved);
     if (!engine_) engine_.emplace(model_, communicator_, workers_, options_, std::move(former_));
     is_moving_ = false;
     return engine_->connect();

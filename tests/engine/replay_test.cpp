@@ -428,10 +428,8 @@ TEST_P(ReplayingRules, ReplaysOnlyWhatALiveMoveHasBrought) {
         host.plan_move(placement(next), begin, 500);
         const RunResult result = run(host, communicator, *disk, options, host);
         EXPECT_EQ(result.replayed_steps, to_replay);
-        host.go_on(step = result.last_step, communicator.rank() == 1, communicator.rank() != next % 3);
-        to_replay = owners[next] == owners[next - 1]  ? 0
-                    : each.is_from_start && next == 1 ? step
-                                                      : step - begin;
+        host.go_on(step = result.last_step, communicator.rank() != next % 3);
+        to_replay = each.is_from_start && next == 1 ? step : step - begin;
       }
       end = options.last_step = step + 100;
       EXPECT_EQ(run(host, communicator, *disk, options, host).replayed_steps, to_replay);

@@ -125,10 +125,9 @@ void Host::wire() {
 Digest Host::connect() {
   witness_.on_connect();
   moves_ = all_reduce(communicator_, Channel::main, {moves_}, Reduction::max)[0];
-  if (leaving_) leaving_->set_aside(*this, step_, must_rebuild());
+  if (leaving_) leaving_->set_aside(*this, step_);
   if (model_.has_live_moves)
-    arriving_ =
-        LiveMove::confirm(communicator_, std::move(leaving_), placement_after(moves_), must_rebuild());
+    arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), placement_after(moves_));
   if (must_rebuild()) build();
   moves_built_ = moves_;
   exchange_->connect();

@@ -12,16 +12,15 @@ LiveMove::Impl::Impl(Communicator& communicator, Step step, const Placement& fro
     : communicator_(communicator),
       from_(from),
       to_(to),
-      is_in_place_(from.digest() == to.digest()),
       copied_at_(step),
       takers_(changing_sources(from, to, communicator.rank())),
-      givers_(changing_sources(to, from, communicator.rank())) {}
+      givers_(changing_sources(to, from, communicator.rank())),
+      log_(from, communicator.rank(), step) {}
 
 void LiveMove::Impl::copy_and_send(Simulation& simulation) {
   const Rank rank = communicator_.rank();
   Replayer& host = *simulation.replayer();
   host.keep_also_since(copied_at_);
-  log_.emplace(from_, rank, copied_at_);
   host.save_slices(0, base_.emplace(to_, rank));
   if (!takers_.empty()) {
     ChosenItems items(leaving_.emplace(from_, rank), [&](SourceId source) { return !has_stayed(source); });
@@ -56,21 +55,15 @@ void LiveMove::Impl::give_up() {
 
 Step LiveMove::Impl::restore(Replayer& host, ItemReader& end) {
   const Step step = stopped_at_.value();
-  if (!is_in_place_) {
-    LogGatherer gatherer(communicator_, log_.value(), {copied_at_, step});
-    gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
-    Past past{step, copied_at_, base_ ? &*base_ : nullptr, [&] { return gatherer.next(); }};
-    past.end = &end;
-    past.has_stayed = [this](SourceId source) { return has_stayed(source); };
-    past.present = present_ ? &*present_ : nullptr;
-    host.replay(past);
-  } else if (present_) {
-    Past past{step, step, &*present_, []() -> const SpikeTrains* { return nullptr; }};
-    past.end = &end;
-    host.replay(past);
-  }
+  LogGatherer gatherer(communicator_, log_, {copied_at_, step});
+  gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
+  Past past{step, copied_at_, base_ ? &*base_ : nullptr, [&] { return gatherer.next(); }};
+  past.end = &end;
+  past.has_stayed = [this](SourceId source) { return has_stayed(source); };
+  past.present = present_ ? &*present_ : nullptr;
+  host.replay(past);
   give_up();
-  return is_in_place_ ? 0 : step - copied_at_;
+  return step - copied_at_;
 }
 
 LiveMove::LiveMove(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -83,7 +76,7 @@ std::unique_ptr<LiveMove> LiveMove::begin(Communicator& communicator, Simulation
   auto impl = std::make_unique<Impl>(communicator, step, from, to);
   const bool goes_both_ways = !impl->takers_.empty() && !impl->givers_.empty();
   if (holds_anywhere(communicator, Channel::main, !has_memory || goes_both_ways)) return nullptr;
-  if (!impl->is_in_place_) impl->copy_and_send(simulation);
+  impl->copy_and_send(simulation);
   return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
 }
 
@@ -92,21 +85,17 @@ std::unique_ptr<LiveMove> LiveMove::from_start(Communicator& communicator, Simul
   if (simulation.replayer() == nullptr) throw UsageError("a live move needs a Replayer");
   auto impl = std::make_unique<Impl>(communicator, 0, from, from);
   simulation.replayer()->keep_also_since(0);
-  impl->log_.emplace(from, communicator.rank(), 0);
   return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
 }
 
 void LiveMove::lead_to(const Placement& to) {
-  if (impl_->base_ || !impl_->log_) throw UsageError("only a move from the start can be given its placement");
+  if (impl_->base_) throw UsageError("only a move from the start can be given its placement");
   impl_->to_ = to;
-  impl_->is_in_place_ = false;
 }
 
-std::uint64_t LiveMove::logged_bytes() const { return impl_->log_ ? impl_->log_->bytes() : 0; }
+std::uint64_t LiveMove::logged_bytes() const { return impl_->log_.bytes(); }
 
-void LiveMove::add(std::span<const Spike> fired) {
-  if (impl_->log_) impl_->log_->add(fired);
-}
+void LiveMove::add(std::span<const Spike> fired) { impl_->log_.add(fired); }
 
 bool LiveMove::has_arrived() const {
   if (!impl_->is_done_) return false;
@@ -116,10 +105,10 @@ bool LiveMove::has_arrived() const {
 
 void LiveMove::end_sending() { impl_->end_sending(); }
 
-void LiveMove::set_aside(Simulation& simulation, Step step, bool rebuilds) {
+void LiveMove::set_aside(Simulation& simulation, Step step) {
   Impl& own = *impl_;
   if (!has_arrived()) return;
-  if (rebuilds || !own.is_in_place_) simulation.save(own.present_.emplace(own.to_, own.communicator_.rank()));
+  simulation.save(own.present_.emplace(own.to_, own.communicator_.rank()));
   own.stopped_at_ = step;
 }
 
@@ -128,11 +117,10 @@ void LiveMove::stop_at(Step step) {
 }
 
 std::unique_ptr<LiveMove> LiveMove::confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
-                                            const Placement& placement, bool rebuilds) {
+                                            const Placement& placement) {
   Digest own = 0;
   if (const Impl* impl = move ? move->impl_.get() : nullptr;
-      impl != nullptr && impl->stopped_at_ && impl->to_.digest() == placement.digest() &&
-      (impl->present_ || !impl->is_in_place_ || !rebuilds))
+      impl != nullptr && impl->stopped_at_ && impl->to_.digest() == placement.digest())
     own = mix(mix(mix(impl->from_.digest()) + impl->copied_at_) + *impl->stopped_at_) | 1;
   const std::vector<std::uint64_t> most =
       all_reduce(communicator, Channel::main, {own, ~own}, Reduction::max);

@@ -35,11 +35,10 @@ class LiveMove::Impl {
   Communicator& communicator_;
   Placement from_;
   Placement to_;
-  bool is_in_place_;
   Step copied_at_;
   checkpoint::SourcesByPeer takers_;
   checkpoint::SourcesByPeer givers_;
-  std::optional<checkpoint::SpikeLog> log_;
+  checkpoint::SpikeLog log_;
   /// At `copied_at_`: whole items of those that arrive, and items without slices of those that stay.
   std::optional<checkpoint::HeldItems> base_;
   std::optional<checkpoint::HeldItems> leaving_;

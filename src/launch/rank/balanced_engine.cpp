@@ -12,6 +12,7 @@
 #include "launch/rank/saved_changes.hpp"
 #include "launch/rank/share_room.hpp"
 #include "simulator/dynamics/input/learned_range.hpp"
+#include "simulator/dynamics/learning/normalizer.hpp"
 #include "simulator/engine/plan/plan.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
@@ -25,8 +26,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::uint32_t not_yet = 1U << 31;
 /// Beside the build, a move takes a save and a load.
 constexpr double save_and_load_s = 0.5;
-/// For what crosses the network.
-constexpr double sending_s_per_byte = 1e-8;
+/// A build that has the rows of the blocks that stay takes so much of one that draws all.
+constexpr double part_of_first_build = 0.3;
 /// A worker gathers learned weights from their rows, and scatters them again.
 constexpr double carrying_s_per_byte = 5e-9;
 
@@ -113,9 +114,10 @@ Digest BalancedEngine::connect() {
   next_.reset();
   is_moving_ = false;
   move_times_.on_connect();
-  set_weights_aside(false);
-  if (balances_) arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), dealt, rebuilds);
+  from_start_.reset();
   if (rebuilds) build(std::move(wanted));
+  if (leaves_weights_in_rows_ && !engine_->has_former_rows()) leaving_.reset();
+  if (balances_) arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), dealt);
   if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
   return as_begun(job_.manifest, engine_->connect());
 }
@@ -146,6 +148,13 @@ bool BalancedEngine::agree_on_sums() {
 
 std::optional<Placement> BalancedEngine::placement() const {
   return options_.placement(model(), communicator_.size());
+}
+
+void BalancedEngine::reset() {
+  engine_->reset();
+  // Every checkpoint would have to hold the factors of all rounds of normalization.
+  if (replayer() != nullptr && can_move_alive(0, 0) && !sim::has_normalization(model()))
+    from_start_ = LiveMove::from_start(communicator_, *engine_, engine_->own_placement());
 }
 
 void BalancedEngine::load(Step step, ItemReader& items) {
@@ -245,30 +254,43 @@ std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks) 
 }
 
 void BalancedEngine::forget_engine() {
+  retire_engine();
+  former_rows_ = {};
+}
+
+void BalancedEngine::retire_engine() {
   if (!engine_) return;
-  set_weights_aside(true);
+  if (leaving_) leaves_weights_in_rows_ ? leaving_->stop_at(step_) : leaving_->set_aside(*engine_, step_);
   add_times_and_counts(earlier_, engine_->stats());
+  if (keeps_rows()) former_rows_ = engine_->leave_rows();
   engine_.reset();
+}
+
+// A script may have changed the model since the rows were drawn.
+bool BalancedEngine::keeps_rows() const {
+  return engine_->own_placement().block_size() > 1 && !job_.manifest.has_changes();
 }
 
 void BalancedEngine::build(sim::EngineOptions options) {
   const TimePoint began = Clock::now();
   if (engine_ && speaks()) monitor_.on_notice("moving neurons to balance the load");
-  forget_engine();
+  retire_engine();
   options_ = std::move(options);
   steps_ = 0;
   const Monitor::Building building(monitor_);
-  engine_.emplace(model(), communicator_, workers_, options_);
-  const bool is_live = replayer() != nullptr && can_move_alive(own_share_in(engine_->own_placement()));
+  engine_.emplace(model(), communicator_, workers_, options_, std::move(former_rows_));
+  const double share = own_share_in(engine_->own_placement());
+  const bool is_live = replayer() != nullptr && can_move_alive(share, keeps_rows() ? 0 : share);
   const auto carried = static_cast<double>(is_live ? replayer()->replayable_bytes() : 0);
-  guessed_cost_ = {.lost_s = to_seconds(Clock::now() - began) + save_and_load_s +
+  const double of_build = keeps_rows() && !engine_->has_former_rows() ? part_of_first_build : 1;
+  guessed_cost_ = {.lost_s = of_build * to_seconds(Clock::now() - began) + save_and_load_s +
                              (static_cast<double>(state_bytes()) - carried) * sending_s_per_byte +
-                             carried * carrying_s_per_byte / workers_.size(),
+                             (keeps_rows() ? 0 : carried * carrying_s_per_byte / workers_.size()),
                    .sending_s = carried * sending_s_per_byte};
 }
 
 void BalancedEngine::change_workers() {
-  if (move_times_.stands()) workers_.change_if_due([this] { forget_engine(); });
+  if (move_times_.stands()) workers_.change_if_due([this] { retire_engine(); });
 }
 
 void BalancedEngine::rebuild(const std::function<void()>& edit) {
@@ -288,6 +310,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   const Ballot tally = next_ || is_moving_ ? advance_beside_move(interval, ballot, record)
                        : judge_            ? advance_and_judge(interval, ballot, record)
                                            : engine_->advance(interval, ballot, record);
+  if (from_start_) from_start_->add(replayer()->fired());
   if (move_times_.stands()) end_move(was_live);
   if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
   return tally;
@@ -311,9 +334,14 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
 void BalancedEngine::end_period() {
   const TimePoint now = Clock::now();
   const PeriodStart start = *std::exchange(period_, PeriodStart{now});
+  // No move gains more from it than one that spreads all of this rank's neurons over the others.
+  const Rank ranks = communicator_.size();
+  if (from_start_ && !WeightCosts(*replayer(), *from_start_, ranks, {1, 1.0 / ranks}).favour_replay())
+    from_start_.reset();
+  const MoveCost guessed{guessed_cost_.lost_s, from_start_ ? 0 : guessed_cost_.sending_s};
   Bytes own;
   ByteWriter writer(own);
-  writer.put(MoveJudge::Figures{to_seconds(now - start.time), largest_share_, guessed_cost_,
+  writer.put(MoveJudge::Figures{to_seconds(now - start.time), largest_share_, guessed,
                                 std::exchange(measured_cost_, {}),
                                 workers_.end_period({now, stats().wait_for_workers})});
   writer.array(own_times_->take(own_time()));
@@ -341,11 +369,14 @@ void BalancedEngine::end_move(bool was_live) {
 }
 
 // A run that copies its weights in every save has no replay to spare. A script may change them on their way.
-bool BalancedEngine::can_move_alive(double share) const {
+bool BalancedEngine::can_move_alive(double share, double held_twice) const {
   const Settings& settings = job_.settings;
+  const bool has_memory =
+      held_twice == 0 ||
+      (share - held_twice) / job_.largest_share.own + held_twice / job_.largest_live_share <= 1;
   return balances_ && !job_.manifest.has_changes() && sim::can_replay(model()) &&
          settings.checkpoint_when != CheckpointPolicy::When::never &&
-         settings.weights != CheckpointPolicy::Replayable::copied && share <= job_.largest_live_share;
+         settings.weights != CheckpointPolicy::Replayable::copied && has_memory;
 }
 
 double BalancedEngine::own_share_in(const Placement& placement) const {
@@ -368,17 +399,37 @@ void BalancedEngine::begin_move(MoveJudge::Move move) {
   judge_.reset();
   next_ = std::move(next);
   if (!balances_ || replayer() == nullptr) return ask_for_stop();
-  leaving_ = LiveMove::begin(communicator_, *engine_, step_, from, to,
-                             can_move_alive(std::max(own_share_in(from), own_share_in(to))));
+  const Turnover turnover = Turnover::between(from, to, communicator_.rank());
+  const double share = std::max(own_share_in(from), own_share_in(to));
+  leaves_weights_in_rows_ = keeps_rows() && to.block_size() == from.block_size();
+  const double staying = leaves_weights_in_rows_ ? 0 : (1 - turnover.leaving) * own_share_in(from);
+  if (should_replay_arrivals(turnover, can_move_alive(share, staying))) {
+    leaving_ = std::move(from_start_);
+    leaving_->add(replayer()->fired());
+    leaving_->lead_to(to);
+    return ask_for_stop();
+  }
+  from_start_.reset();
+  const double moving = (turnover.leaving + turnover.arriving) * own_share_in(from);
+  leaving_ =
+      LiveMove::begin(communicator_, *engine_, step_, from, to, can_move_alive(share, staying + moving));
   if (!leaving_) return ask_for_stop();
   if (speaks()) monitor_.on_notice("sending learned weights ahead, to balance the load");
+}
+
+bool BalancedEngine::should_replay_arrivals(const Turnover& turnover, bool has_memory) {
+  if (all_reduce(communicator_, Channel::main, {from_start_ && has_memory ? 1U : 0U}, Reduction::min)[0] == 0)
+    return false;
+  WeightCosts costs(*replayer(), *from_start_, communicator_.size(), turnover);
+  costs.take_worst(communicator_);
+  return costs.favour_replay();
 }
 
 Ballot BalancedEngine::advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   if (leaving_ && !leaving_->has_arrived()) ballot.any |= not_yet;
   const Ballot tally = engine_->advance(interval, ballot, record);
   if (leaving_) leaving_->add(replayer()->fired());
-  move_times_.on_interval(Clock::now(), leaving_ != nullptr);
+  move_times_.on_interval(Clock::now(), leaving_ && next_);
   if (next_ && (tally.any & not_yet) == 0) ask_for_stop();
   return tally;
 }
@@ -393,11 +444,6 @@ void BalancedEngine::close() {
   if (std::exchange(is_moving_, false)) move_times_.on_stop();
   if (leaving_) leaving_->end_sending();
   engine_->close();
-}
-
-void BalancedEngine::set_weights_aside(bool rebuilds) {
-  if (leaving_ && engine_ && (!rebuilds || can_move_alive(own_share_in(engine_->own_placement()))))
-    leaving_->set_aside(*engine_, step_, rebuilds);
 }
 
 Totals BalancedEngine::with_final_weights(Totals totals, Step step) {

@@ -9,6 +9,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/rank/kept_shards.hpp"
 #include "launch/rank/monitor.hpp"
+#include "launch/rank/move_plan.hpp"
 #include "launch/rank/move_times.hpp"
 #include "launch/rank/own_times.hpp"
 #include "launch/rank/rank_workers.hpp"
@@ -23,7 +24,7 @@ class BalancedEngine final : public PortionedSimulation {
 
   Digest connect() override;
   std::optional<Placement> placement() const override;
-  void reset() override { engine_->reset(); }
+  void reset() override;
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override { engine_->save(items); }
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
@@ -91,14 +92,17 @@ class BalancedEngine final : public PortionedSimulation {
   Ballot advance_and_judge(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void end_period();
   void end_move(bool was_live);
-  /// Whether this rank has the memory to move the weights of such a share alive.
-  bool can_move_alive(double share) const;
+  /// For such a share on this rank, if it holds the weights of some of that a second time.
+  bool can_move_alive(double share, double held_twice) const;
+  /// Collective. From step 0, in place of sending their weights.
+  bool should_replay_arrivals(const Turnover& turnover, bool has_memory);
   double own_share_in(const Placement& placement) const;
   void begin_move(MoveJudge::Move move);
   Ballot advance_beside_move(Interval interval, Ballot ballot, std::vector<Spike>& record);
   void ask_for_stop();
-  /// After a stop, while the engine still has its state.
-  void set_weights_aside(bool rebuilds);
+  /// Ends the engine, and keeps what the next one and a move can use.
+  void retire_engine();
+  bool keeps_rows() const;
   Duration computed() const;
   /// In all of advance_and_judge(), without what no share changes: the exchange, and waiting for other ranks.
   Duration own_time() const;
@@ -114,6 +118,7 @@ class BalancedEngine final : public PortionedSimulation {
   bool needs_widest_sums_ = false;     // as agreed
   std::optional<sim::Model> widened_;  // in place of the job's, if that lacks them
   std::optional<sim::Engine> engine_;
+  sim::FormerRows former_rows_;  // between two engines
   sim::EngineStats earlier_;
   std::uint64_t steps_ = 0;  // of the present engine
   Duration first_build_time_{};
@@ -129,12 +134,14 @@ class BalancedEngine final : public PortionedSimulation {
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;
   std::optional<OwnTimes> own_times_;
-  Duration advancing_{};                // in advance_and_judge()
-  std::optional<NumberedShares> next_;  // until their weights have arrived
-  std::unique_ptr<LiveMove> leaving_;   // that this epoch has begun
-  std::unique_ptr<LiveMove> arriving_;  // that has led to this epoch, until its first interval
-  bool is_moving_ = false;              // the stop has been asked for
-  Step step_ = 0;                       // the last that was advanced
+  Duration advancing_{};                  // in advance_and_judge()
+  std::optional<NumberedShares> next_;    // until their weights have arrived
+  std::unique_ptr<LiveMove> from_start_;  // until a move begins, or could not gain from it
+  bool leaves_weights_in_rows_ = false;   // of the last move, for the neurons that stay
+  std::unique_ptr<LiveMove> leaving_;     // that this epoch has begun
+  std::unique_ptr<LiveMove> arriving_;    // that has led to this epoch, until its first interval
+  bool is_moving_ = false;                // the stop has been asked for
+  Step step_ = 0;                         // the last that was advanced
   MoveTimes move_times_;
 };
 
