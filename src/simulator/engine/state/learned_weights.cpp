@@ -36,7 +36,7 @@ class WeightLists {
     std::uint64_t longest = 0;
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
       longest = std::max(longest, doubles_onto(index, index + 1));
-    const auto of_all = static_cast<double>(learned_weight_bytes(network) / sizeof(double));
+    const auto of_all = static_cast<double>(learned_weight_bytes(network)) / sizeof(double);
     const double budget =
         std::min(doubles, workers.size() * weight_list_bytes(of_all / workers.size()) / sizeof(double));
     const std::size_t size = static_cast<std::size_t>(budget) + longest;
