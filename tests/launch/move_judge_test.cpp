@@ -57,15 +57,17 @@ TEST(MoveJudge, APeriodEndsWithinSecondsUnlessItHasFewIntervals) {
   EXPECT_FALSE(is_period_over(5s, 2));
 }
 
-TEST(MoveJudge, MovesSoonerWhereThatIsCheap) {
-  const auto moves_s = [](MoveCost cost) {
+TEST(MoveJudge, MovesSoonerWhereThatIsCheapOrTheDifferenceWasThereAtTheStart) {
+  const auto waits_s = [](MoveCost cost, double calm_s) {
     JudgedRun run({.move = cost});
+    run.go_on(calm_s, first_is(1));
     run.go_on(200, first_is(2.5));
-    return run.moves_s;
+    return run.moves_s.at(0) - calm_s;
   };
-  EXPECT_THAT(moves_s({1, 0}).at(0), between(15, 19));
-  EXPECT_THAT(moves_s({4, 0}).at(0), between(25, 45));
-  EXPECT_THAT(moves_s({15, 30}), ElementsAre(between(80, 85)));
+  EXPECT_THAT(waits_s({1, 0}, 100), between(12, 19));
+  EXPECT_THAT(waits_s({6, 0}, 100), between(60, 90));
+  EXPECT_THAT(waits_s({6, 0}, 0), between(15, 22));
+  EXPECT_THAT(waits_s({10, 20}, 0), between(80, 90));
 }
 
 TEST(MoveJudge, OneMoveBringsTwoSlowMachinesOfSixteenNearTheIdeal) {
@@ -87,13 +89,13 @@ TEST(MoveJudge, AnErraticMachineGetsLessThanASteadyOneThatIsAsSlow) {
 
 TEST(MoveJudge, MakesNoMoveThatTheRestOfTheRunWouldNotRepay) {
   const auto moves_in = [](double length_s, double sending_s) {
-    JudgedRun run({.move = {10, sending_s}, .length_s = length_s});
+    JudgedRun run({.move = {20, sending_s}, .length_s = length_s});
     run.go_on(length_s, first_is(2.5));
     return run.moves_s.size();
   };
-  EXPECT_EQ(moves_in(90, 0), 0);
-  EXPECT_EQ(moves_in(130, 0), 1);
-  EXPECT_EQ(moves_in(130, 40), 0) << "the weights would arrive too late";
+  EXPECT_EQ(moves_in(110, 0), 0);
+  EXPECT_EQ(moves_in(160, 0), 1);
+  EXPECT_EQ(moves_in(160, 40), 0) << "the weights would arrive too late";
 }
 
 TEST(MoveJudge, ASmallLossOfManyMinutesDoesNotHideANewLargeOne) {

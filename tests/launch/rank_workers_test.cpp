@@ -172,7 +172,7 @@ TEST(RankWorkers, StayWhereLeavingWouldNotPay) {
       {"they wait for another reason", {.waited = 0.5}},
       {"all cores are crowded", {.taken = {1005}, .queued = 8, .waited = 0.8}}};
   for (const auto& [name, weather] : cases) EXPECT_EQ(MadeUpMachine().live(1000, weather), 0) << name;
-  EXPECT_EQ(MadeUpMachine().live(25, one_busy_loop(), {}, 25), 0) << "the run is about to end";
+  EXPECT_EQ(MadeUpMachine().live(17, one_busy_loop(), {}, 17), 0) << "the run is about to end";
 
   MadeUpMachine machine;
   EXPECT_EQ(machine.live(8, one_busy_loop()) + machine.live(200, {}), 0) << "it passes";

@@ -11,15 +11,21 @@ namespace {
 /// Of the wall time, for all moves but the first.
 constexpr double budget = 0.05;
 constexpr double shortest_stretch_s = 15;
-/// Other programs' load often ends within a minute, so a shorter stretch is trusted less.
+/// Other programs' load often ends within a minute. So a move must come early enough to pay within that, or
+/// wait until the difference has outlasted it.
+constexpr double longest_early_stretch_s = 30;
 constexpr double trusted_stretch_s = 80;
 /// A rank's cost is the middle one of a stretch's parts, so a passing load does not count.
 constexpr std::size_t parts = 5;
 /// Less is within the rounding of shares to shards.
 constexpr double least_saving = 0.005;
+/// In a short stretch, loads that take turns can seem to offer less.
+constexpr double least_young_saving = 0.1;
 constexpr double least_telling_share = 0.5;
 /// This multiple of a rank's work makes a move a return.
 constexpr double least_return = 1.3;
+/// The part of its time that the sending of weights takes from the run beside it.
+constexpr double loss_by_sending = 0.15;
 constexpr double patience_growth = 4;
 /// Beyond so many, older periods are merged.
 constexpr std::size_t most_periods = 64;
@@ -96,7 +102,7 @@ std::optional<MoveJudge::Move> MoveJudge::note(Period period, double intervals_l
   for (std::size_t periods = 1; periods <= past_.size(); ++periods) {
     stretch_s += past_[past_.size() - periods].wall_s;
     if (periods < parts || stretch_s < (periods == past_.size() ? shortest_stretch_s : next_s)) continue;
-    next_s = 1.4 * stretch_s;
+    next_s = stretch_s < trusted_stretch_s ? std::min(1.4 * stretch_s, trusted_stretch_s) : 1.4 * stretch_s;
     const Stretch stretch = newest(periods);
     const Shares best = fitted_to(stretch, true);
     if (auto move = move_for(stretch, best, intervals_left)) return move;
@@ -223,18 +229,21 @@ double MoveJudge::lasting_saving(const Stretch& stretch, const Shares& shares) c
   const auto is_lacking = [&](double own) { return own < usual / 2; };
   const bool lasts =
       !is_lacking(savings.front()) && !is_lacking(latest) && std::ranges::count_if(savings, is_lacking) <= 1;
-  return usual >= least_saving && lasts ? usual : 0;
+  return lasts ? usual : 0;
 }
 
 MoveCost MoveJudge::cost_of(const Shares& shares) const {
-  if (ledger_.last.lost_s > 0) return ledger_.last;
   MoveCost cost;
   for (Rank rank = 0; rank < shares.size(); ++rank) {
     const MoveCost& whole = latest_[rank].guessed;
     cost.lost_s = std::max(cost.lost_s, whole.lost_s * work_of(shares[rank]) / work_of(present_[rank]));
     cost.sending_s = std::max(cost.sending_s, whole.sending_s * std::abs(shares[rank] / present_[rank] - 1));
   }
-  return cost;
+  const MoveCost& last = ledger_.last;
+  // The last move may have had less to send than this one.
+  const double more_sending_s = std::max(0.0, cost.sending_s - last.sending_s);
+  return {(last.lost_s > 0 ? last.lost_s : cost.lost_s) + loss_by_sending * more_sending_s,
+          last.sending_s + more_sending_s};
 }
 
 std::optional<MoveJudge::Move> MoveJudge::move_for(const Stretch& stretch, Shares shares,
@@ -250,12 +259,16 @@ std::optional<MoveJudge::Move> MoveJudge::move_for(const Stretch& stretch, Share
   const std::span<const Past> periods(stretch.front().begin(), stretch.back().end());
   const double stretch_s = sum_of(periods, &Past::wall_s);
   const double pace = sum_of(periods, &Past::intervals) / stretch_s;
-  const double patience = std::max({next.patience, returns ? next.patience_of_returns : 1,
-                                    stretch_s < trusted_stretch_s ? patience_growth : 1});
-  const double paying_s = std::min(stretch_s / patience, intervals_left / pace) - cost.sending_s;
+  const bool is_young = stretch_s < trusted_stretch_s;
+  // One that the run has met at its start is older than it seems, and a move is cheapest then.
+  const bool was_there = ledger_.moves == 0 && stretch_s >= ledger_.wall_s / 2;
+  const double patience = std::max(
+      {next.patience, returns ? next.patience_of_returns : 1, is_young && !was_there ? patience_growth : 1});
+  const double expected_s = (is_young ? std::min(stretch_s, longest_early_stretch_s) : stretch_s) / patience;
+  const double paying_s = std::min(expected_s, intervals_left / pace) - cost.sending_s;
   if (paying_s < cost.lost_s) return {};
   const double saves = lasting_saving(stretch, shares);
-  if (saves == 0 || saves * paying_s < cost.lost_s) return {};
+  if (saves < (is_young ? least_young_saving : least_saving) || saves * paying_s < cost.lost_s) return {};
 
   ++next.moves;
   next.pace_before = pace;
