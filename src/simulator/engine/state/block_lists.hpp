@@ -25,18 +25,13 @@ class BlockLists {
     cursors_ = starts_;
     stream_records([&](const auto& take) { list_runs(take); },
                    [&, cursors = cursors_.data()](const LearningRecords piece) {
-#pragma GCC unroll 4
-                     for (std::size_t i = 0; i < piece.size; ++i) {
-                       double*& in_list = cursors[piece.target(i)];
-                       prefetch_to_write(in_list + list_lead);
-                       in_list = piece.pair_with(i, in_list, pair);
-                     }
+                     pair_with_lists(
+                         piece, piece.all(), [=](std::uint32_t nth) -> double*& { return cursors[nth]; },
+                         pair);
                    });
   }
 
  private:
-  static constexpr std::size_t list_lead = line_bytes / sizeof(double);
-
   void list_runs(const std::function<void(LearningRecords)>& take);
   std::vector<std::uint32_t> lengths();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "simulator/dynamics/learning/needed_steps.hpp"
@@ -14,17 +15,20 @@ namespace {
 /// A sift must have a chance to forget a spike for so many synapses, and for so many spikes that it keeps.
 constexpr std::uint64_t synapses_per_new_spike = 32, kept_per_new_spike = 16;
 
-/// The time between two sifts. Their cost grows with a neuron's synapses, but so does the room beside which
-/// the spikes in between are few.
-double young_ms(const Model& model) {
+/// Of a neuron that has any, on average.
+double learning_indegree(const Model& model) {
   double synapses = 0, targets = 0;
   for (const Projection& projection : model.projections) {
     if (!learns(model.synapse_types[projection.type])) continue;
     synapses += bounds_of(model, projection).expected_connections;
     targets += projection.targets.size;
   }
-  return 600 * std::sqrt(synapses / std::max(1.0, std::min<double>(targets, model.neurons())));
+  return synapses / std::max(1.0, std::min<double>(targets, model.neurons()));
 }
+
+/// The time between two sifts. Their cost grows with a neuron's synapses, but so does the room beside which
+/// the spikes in between are few.
+double young_ms(const Model& model) { return 600 * std::sqrt(learning_indegree(model)); }
 
 /// What a learning type's sources hold on to.
 struct Reach {
@@ -73,6 +77,16 @@ void add_silent_rows(const Model& model, Network& network, Workers& workers, Sli
           return needed.is_silent(reaches[type].widest_of(trace)) && (!is_chosen || is_chosen(row.source));
         });
   });
+}
+
+// Many synapses need nearly all recent spikes between them, and asking each would take as long as gathering
+// its weight. At 10 Hz, the spikes of this time add 2.5% to the weights.
+Step silent_before_in_items(const Model& model, Slices slices, Step now) {
+  constexpr double ms_per_synapse = 10;
+  const double steps =
+      ms_per_synapse * learning_indegree(model) * std::popcount(slices) / slice_count / model.step_ms;
+  return std::min(NeededSpikes::usually_silent_before(model, now),
+                  now - static_cast<Step>(std::min<double>(now, steps)));
 }
 
 HistoryTrim::HistoryTrim(const Model& model) : model_(model) {

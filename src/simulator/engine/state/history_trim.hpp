@@ -14,6 +14,9 @@ namespace spikemux::sim {
 void add_silent_rows(const Model& model, Network& network, Workers& workers, Slices slices,
                      NeededSpikes& needed, const std::function<bool(SourceId)>& is_chosen = {});
 
+/// For the items of these slices at step `now`: those count all later spikes as young.
+Step silent_before_in_items(const Model& model, Slices slices, Step now);
+
 /// Young spikes are trimmed often, by NeededSteps. Older ones are *sifted* by NeededSpikes, which costs a
 /// pass over the synapses of silent sources.
 class HistoryTrim {

@@ -1,6 +1,7 @@
 #include "simulator/engine/state/learned_weights.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "simulator/engine/state/block_lists.hpp"
@@ -77,16 +78,10 @@ class WeightLists {
            width = width_, has_all = width_ == share_.largest() && chosen_.empty(),
            is_chosen = chosen_.data()](const LearningRecords piece) {
             const auto nth_of = [=](std::uint32_t position) { return position % (1U << index_bits) - first; };
-            const auto pair_at = [&](std::size_t i) {
-              const std::uint32_t position = piece.target(i);
-              double*& in_list = cursors[(position >> index_bits) * width + nth_of(position)];
-              prefetch_to_write(in_list + line_bytes / sizeof(double));
-              in_list = piece.pair_with(i, in_list, pair);
+            const auto cursor_of = [=](std::uint32_t position) -> double*& {
+              return cursors[(position >> index_bits) * width + nth_of(position)];
             };
-            if (has_all) {
-              for (std::size_t i = 0; i < piece.size; ++i) pair_at(i);
-              return;
-            }
+            if (has_all) return pair_with_lists(piece, piece.all(), cursor_of, pair);
             std::array<std::size_t, records_per_piece> chosen;
             std::size_t count = 0;
 #pragma GCC unroll 8
@@ -95,7 +90,7 @@ class WeightLists {
               const std::uint32_t position = piece.target(i);
               count += (nth_of(position) < width ? 1 : 0) & (is_chosen != nullptr ? is_chosen[position] : 1);
             }
-            for (const std::size_t i : std::span(chosen).first(count)) pair_at(i);
+            pair_with_lists(piece, std::span(chosen).first(count), cursor_of, pair);
           });
     });
   }
@@ -103,8 +98,9 @@ class WeightLists {
  private:
   template <class Read>
   void for_each_reader(const Read& read) {
+    std::atomic<Worker> next = workers_.size();  // Parts of the pool take longer than others.
     workers_.run([&](Worker worker) {
-      for (Worker reader = worker; reader < runs_.readers(); reader += workers_.size()) read(reader);
+      for (Worker reader = worker; reader < runs_.readers(); reader = next++) read(reader);
     });
   }
 

@@ -29,7 +29,7 @@ bool NeuronItems::save(ItemWriter& items, Slices slices, bool serves_replay, Bri
     saved_volleys_ = neurons_.in_flight().list(now);
   saved_spikes_.reset();
   if (slices != all_slices && neurons_.history() != nullptr) {
-    saved_spikes_.emplace(*neurons_.history(), NeededSpikes::usually_silent_before(network_.model(), now));
+    saved_spikes_.emplace(*neurons_.history(), silent_before_in_items(network_.model(), slices, now));
     add_silent_rows(network_.model(), network_, workers_, slices, *saved_spikes_);
   }
   const auto save = [&](Worker worker, std::uint32_t index, std::span<double> weights) {

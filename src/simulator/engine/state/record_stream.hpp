@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <ranges>
 
 #include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/engine/rows/synapse_store.hpp"
@@ -27,14 +28,15 @@ struct LearningRecords {
   WeightInRecord& weight(std::size_t i) const {
     return LearnedWeights{bytes + stride - doubles * sizeof(double), stride}[i];
   }
-  /// Calls pair(in_store, in_list) for each of a record's doubles. Returns where they end in the list.
+  /// Calls pair(in_store, in_list) for each of a record's doubles.
   template <class Pair>
-  double* pair_with(std::size_t i, double* in_list, Pair pair) const {
+  void pair_with(std::size_t i, double* in_list, Pair pair) const {
     pair(weight(i), *in_list);
     if (doubles > 1) [[unlikely]]
       pair(own_after(weight(i)), in_list[1]);
-    return in_list + doubles;
   }
+
+  auto all() const { return std::views::iota(std::size_t{0}, size); }
 
   std::size_t size = 0;
   std::byte* bytes = nullptr;
@@ -47,6 +49,25 @@ struct LearningRecords {
 };
 
 inline constexpr std::size_t records_per_piece = 64;
+/// A list's next line is asked for so many doubles ahead.
+inline constexpr std::size_t list_lead = line_bytes / sizeof(double);
+
+/// Calls pair(in_store, in_list) for the `chosen` records of a piece, and moves on cursor_of(target) for
+/// each. All their places in the lists are asked for first, since stores that miss the cache wait for each
+/// other.
+template <class Chosen, class CursorOf, class Pair>
+void pair_with_lists(const LearningRecords& piece, const Chosen& chosen, const CursorOf& cursor_of,
+                     Pair pair) {
+  std::array<double*, records_per_piece> places;
+  for (double** place = places.data(); const std::size_t i : chosen) {
+    double*& cursor = cursor_of(piece.target(i));
+    prefetch_to_write(*place++ = cursor);
+    __builtin_prefetch(cursor + list_lead, 0,
+                       2);  // not into the first cache, which has no room for all lists
+    cursor += piece.doubles;
+  }
+  for (double** place = places.data(); const std::size_t i : chosen) piece.pair_with(i, *place++, pair);
+}
 
 /// Calls visit(piece) for all records that list(take) gives to `take`, in that order. Each piece is asked for
 /// some pieces ahead, since the processor's own prefetches start anew with each run and page.
