@@ -38,6 +38,12 @@ SLOW_S = (120, 150)  # The pace is taken between these times after the machine h
 REPORTED = """last_step real_time_factor interval_ms shares balanced_shares rebalancings moving
               record_digest weights_digest"""
 NOTICES = {"sending_after_s": "sending learned weights", "moved_after_s": "moving neurons"}
+# `lost_s` lasts until the run is where it had been. By `recovery_s` it is `gained_ms` beyond that.
+RECOVERY = {
+    "replay_from_s": "replaying the spikes",
+    "ahead_s": "simulating ahead",
+    "recovery_s": "going on from step",
+}
 
 Figures = dict[str, Any]
 
@@ -112,18 +118,29 @@ class Machine:
     def watch_recovery(self) -> Figures:
         """From the last step that this machine has seen done before the fault."""
         self.look_from((self.args.fault_at - 100) * STEPS_PER_MS)
+        if "waits for a place" in self.log.read_text():
+            return {}
         earlier = len(self.log.read_text())  # A move goes on from a step too.
         step, began, sent = 0, time.monotonic(), bytes_sent(self.args.interface)
+        figures: Figures = {}
         for status in self.looks():
-            if "going on from step" in self.log.read_text()[earlier:]:
+            now, since = time.monotonic(), self.log.read_text()[earlier:]
+            if not any(RECOVERY[key] in since for key in ("ahead_s", "recovery_s")):
+                if status["done_step"] > step:
+                    step, sent = status["done_step"], bytes_sent(self.args.interface)
+                    began = now + (EVICT_AFTER_S if self.args.fault == "eviction" else 0)
+                    figures = {}
+            elif status["done_step"] > step:
+                figures.setdefault("lost_s", now - began)
+            for key, words in RECOVERY.items():
+                if words in since:
+                    figures.setdefault(key, now - began)
+            if "recovery_s" in figures and "sent_mb" not in figures:
+                figures["sent_mb"] = (bytes_sent(self.args.interface) - sent) / 1e6
+                figures["gained_ms"] = (status["done_step"] - step) / STEPS_PER_MS
+            if {"lost_s", "recovery_s"} <= figures.keys():
                 break
-            if status["done_step"] > step:
-                step, began, sent = status["done_step"], time.monotonic(), bytes_sent(self.args.interface)
-        began += EVICT_AFTER_S if self.args.fault == "eviction" else 0
-        sent = bytes_sent(self.args.interface) - sent
-        figures = {"sent_mb": sent / 1e6, "recovery_s": time.monotonic() - began}
-        self.look_from(step + 1)
-        return figures | {"lost_s": time.monotonic() - began}
+        return figures
 
     def watch_return(self) -> Figures:
         """How long the run stands from when the machine is taken in, until its neurons are there."""

@@ -177,12 +177,18 @@ struct CheckpointPolicy {
   /// On several disks, slices that would take so long to copy are sent beside the later checkpoints, and
   /// count only once they have arrived. Given counts of slices wait however long it takes, unless this is 0.
   Duration longest_wait_for_slices = std::chrono::seconds(1);
+  /// If a recovery has loaded the state, and still checks or copies files after so long, the run simulates
+  /// meanwhile: see RunObserver::on_ahead. Not for an application that needs on_recovered() before advance().
+  std::optional<Duration> longest_wait_for_copies = {};
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.
 class RunObserver {
  public:
   virtual ~RunObserver() = default;
+  /// Only with CheckpointPolicy::longest_wait_for_copies: intervals after `step` follow, though the recovery
+  /// has not ended. Nothing is saved until on_start tells of that end, with the same step.
+  virtual void on_ahead(Step /*step*/) {}
   /// Right before on_start: how many disks hold the run.
   virtual void on_disks(Machine /*count*/) {}
   /// All processes go on after `step`: at the start, and after every recovery.

@@ -21,6 +21,8 @@ namespace {
 using When = CheckpointPolicy::When;
 using Form = FormChoice::Form;
 
+/// What a process may record while it is ahead of a recovery.
+constexpr std::size_t most_held_bytes = 128 << 20;
 /// In the record.
 constexpr std::size_t usual_spike_bytes = 2;
 
@@ -31,8 +33,10 @@ enum Vote : std::uint32_t {
   // Each process casts one of these, so that no ballot passes for a tally.
   vote_of_first = 8,
   vote_of_others = 16,
-  vote_may_end = 32,  // the run has ended here before, without warning
-  vote_overdue = 64,  // wait for the save that is under way
+  vote_may_end = 32,     // the run has ended here before, without warning
+  vote_overdue = 64,     // wait for the save that is under way
+  vote_copying = 128,    // a veto, so that all end the recovery together
+  vote_no_memory = 256,  // for more of the record, while nothing may be written
 };
 
 /// What every tally has.
@@ -93,18 +97,36 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       checkpoint_step_(start.saved),
       follows_whole_(start.checkpoint && !start.checkpoint->is_brief),
       checkpoint_time_(scheduler_.now()),
-      log_(std::move(start.log)),
-      saver_(std::make_unique<Saver>(context, start)) {
+      log_(std::move(start.log)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start, so_far.build);
   if (forms_ && step_ < last_step()) forms_->decide_on_laying(intervals_before_a_save(), brief_bytes_);
 }
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
 
+void IntervalLoop::go_ahead(const std::function<bool()>& has_copied) {
+  observer_.on_ahead(step_);
+  const auto keeps_next = [&] { return is_kept_step(options_, next_interval().last); };
+  for (std::size_t held_bytes = 0; !has_stopped_ && step_ < last_step() && !is_laying() && !keeps_next();) {
+    Ballot ballot = cast_ballot();
+    ballot.any |= vote_not_yet | (has_copied() ? 0U : vote_copying) |
+                  (held_bytes < most_held_bytes ? 0U : vote_no_memory);
+    const Ballot tally = simulate_interval(ballot);
+    has_stopped_ = is_last(tally);
+    if ((tally.any & vote_spill) != 0) {
+      const SaveJob& job = held_cuts_.emplace_back(cut_record());
+      held_bytes += job.samples.bytes + job.spikes.size() * sizeof(Spike);
+    }
+    if ((tally.any & (vote_copying | vote_no_memory)) != vote_copying) return;
+  }
+}
+
 Counts IntervalLoop::run() {
+  saver_ = std::make_unique<Saver>(context_, start_);
   std::exception_ptr error;
   try {
-    while (step_ < last_step() && advance()) {
+    for (SaveJob& job : std::exchange(held_cuts_, {})) saver_->submit(std::move(job));
+    while (!has_stopped_ && step_ < last_step() && advance()) {
     }
     const Counts counts = end();
     return start_.repeats_from ? repeat(*start_.repeats_from, counts) : counts;
@@ -120,11 +142,14 @@ Counts IntervalLoop::run() {
   std::rethrow_exception(error);
 }
 
-Ballot IntervalLoop::simulate_interval() {
+Interval IntervalLoop::next_interval() const {
   const std::uint64_t boundary =
       (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
-  Interval interval = {step_ + 1, static_cast<Step>(std::min<std::uint64_t>(boundary, last_step()))};
-  const Ballot ballot = cast_ballot();
+  return {step_ + 1, static_cast<Step>(std::min<std::uint64_t>(boundary, last_step()))};
+}
+
+Ballot IntervalLoop::simulate_interval(const Ballot& ballot) {
+  Interval interval = next_interval();
   context_.communicator.impl().save_guard.set_rule([this, step = interval.last](const Ballot& tally) {
     return is_laying() || step >= last_step() || (tally.any & (vote_stop | vote_may_end)) != 0 ||
            saves_at(step, tally);
@@ -195,7 +220,7 @@ bool IntervalLoop::keeps(Step step) const {
 }
 
 bool IntervalLoop::advance() {
-  const Ballot tally = simulate_interval();
+  const Ballot tally = simulate_interval(cast_ballot());
   report_saved();
   if (is_last(tally)) return false;
 
@@ -227,7 +252,7 @@ Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
   step_ = cut_step_ = start_.saved;
   const Digest before = own.digest_of_both();
   for (bool is_over = step_ >= last_step(); !is_over;) {
-    is_over = is_last(simulate_interval());
+    is_over = is_last(simulate_interval(cast_ballot()));
     const SaveJob cut = cut_record();
     own.add_entries(cut.spikes);
     own.add_sample_digest(cut.samples.sample_digest);

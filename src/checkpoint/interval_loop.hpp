@@ -34,6 +34,9 @@ class IntervalLoop {
                const RunOptions& options, RunObserver& observer, RunSoFar& so_far, BudgetedDisk& budget);
   ~IntervalLoop();
 
+  /// Collective, before run() and the end of the recovery: see GoAhead. It passes over all saves but those of
+  /// kept steps, before which it returns.
+  void go_ahead(const std::function<bool()>& has_copied);
   /// Collective. Returns the whole run's counts once the last step, or that of a stop, is saved.
   Counts run();
 
@@ -44,8 +47,9 @@ class IntervalLoop {
   TimePoint work_until(TimePoint now) const { return now - so_far_.result.checkpoint; }
   /// False if the processes agreed to stop.
   bool advance();
+  Interval next_interval() const;
   /// Returns the tally.
-  Ballot simulate_interval();
+  Ballot simulate_interval(const Ballot& ballot);
   /// After each interval: logs its spikes, or gives up the chain if the application was changed in it.
   void log_interval();
   /// Collective, after the whole checkpoint that such a change has forced.
@@ -104,7 +108,9 @@ class IntervalLoop {
   const Duration earlier_cost_ = so_far_.result.saving_cost;  // of other epochs
   std::uint64_t brief_bytes_;                                 // a guess until one is written
   Step step_;
-  bool ends_unannounced_ = false;  // the last interval's deliveries may not have known
+  bool ends_unannounced_ = false;   // the last interval's deliveries may not have known
+  bool has_stopped_ = false;        // while it was ahead of the recovery
+  std::vector<SaveJob> held_cuts_;  // of the record, likewise
   std::vector<Spike> record_;
   std::vector<Spike> fired_;  // of one interval, so that the application cannot touch earlier spikes
   SamplePacker samples_;

@@ -110,13 +110,25 @@ class Runner {
     LiveMove* const move = simulation_.live_move();
     context.follows_live_move = move != nullptr && move->impl().has_stopped();
     recovery_.passes_early_end = so_far_.passes_early_end;
-    StartingPoint start = recover_or_refuse(context);
+    StartingPoint start;
+    std::optional<IntervalLoop> loop;
+    std::optional<TimePoint> went_ahead;
+    const auto make_loop = [&] {
+      loop.emplace(context, start, simulation_, options_, observer_, so_far_, budget_);
+    };
+    recover_or_refuse(context, start, [&](const std::function<bool()>& has_copied) {
+      went_ahead = communicator_.scheduler().now();
+      make_loop();
+      loop->go_ahead(has_copied);
+    });
     recovery_.reported.epoch = context.epoch;
     recovery_.accepts_lost_steps = false;  // The user has not accepted later losses.
     witness_.on_recovered();
     observer_.on_disks(context.sites.count());
-    announce(start);
-    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_, budget_).run();
+    announce(start, went_ahead.value_or(communicator_.scheduler().now()));
+    if (!loop) make_loop();
+    Counts counts = loop->run();
+    loop.reset();
     call_.end();
     RunResult result = so_far_.result;
     result.recorded_spikes = counts.recorded_spikes;
@@ -126,7 +138,7 @@ class Runner {
     return result;
   }
 
-  StartingPoint recover_or_refuse(Context& context) try {
+  void recover_or_refuse(Context& context, StartingPoint& start, const GoAhead& go_ahead) try {
     find_sites(context, options_.left_out, options_.racks);
     budget_.leave_to_leader(context);
     find_broken_folders(context, recovery_.distrusted);
@@ -136,9 +148,8 @@ class Runner {
     // The user's word holds only for this recovery, which must therefore find all that is lost.
     if (witness_.accepts_loss()) context.record_policy.newest_bytes = ~std::uint64_t{0};
     remove_unsaved_start(context, model_, origins_step_);
-    StartingPoint start = recover(context, simulation_, recovery_, notices);
+    recover(context, simulation_, recovery_, notices, start, go_ahead);
     if (!context.follows_live_move) restore_kept_steps(context, start, notices);
-    return start;
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
     if (is_refused) remove_probe(context);  // so the folder stays as it was
@@ -189,10 +200,10 @@ class Runner {
             options_.id};
   }
 
-  void announce(const StartingPoint& start) {
+  void announce(const StartingPoint& start, TimePoint first_interval) {
     RunResult& result = so_far_.result;
     const Step step = start.repeats_from ? start.saved : start.step;
-    so_far_.unsaved_since = communicator_.scheduler().now();
+    so_far_.unsaved_since = first_interval;
     if (!so_far_.first_interval) {
       so_far_.first_interval = so_far_.unsaved_since;
       result.first_step = step;

@@ -111,6 +111,7 @@ Plan Cluster::draw_plan(Machines machines) {
     plan.checkpoints.fresh_at_once = std::array{0, 7, 20, 40}[mix(around_.model.seed ^ plans_.size()) % 4];
     if (mix(around_.model.seed - plans_.size()) % 2 == 0) plan.checkpoints.longest_wait_for_slices = {};
   }
+  if (around_.model.seed % 25'000'000 >= 10'000'000) plan.checkpoints.longest_wait_for_copies = Duration();
   if (around_.model.keeps_steps && mix(around_.model.seed + 7 * plans_.size()) % 4 != 0)
     plan.checkpoints.keep_period = 1 + around_.model.last_step / (2 + mix(around_.model.seed + 7) % 6);
   return plan;

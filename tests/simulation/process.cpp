@@ -221,6 +221,11 @@ Digest Process::history(Step step) {
   return 0;
 }
 
+void Process::on_ahead(Step step) {
+  timeline_.trace(Detail::events, "simulates ahead after step {}", step);
+  around_.checker.check_start(step, resume_floor);
+}
+
 void Process::on_start(Step step) {
   timeline_.trace(Detail::events, "goes on after step {}", step);
   started_in = epoch;

@@ -150,6 +150,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   void on_replay() override { reach(Stage::replay); }
   Digest history(Step step) override;
 
+  void on_ahead(Step step) override;
   void on_start(Step step) override;
   void on_interval(Interval /*interval*/) override { liveness(); }
   void on_saved(Step step) override;

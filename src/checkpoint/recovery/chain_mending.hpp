@@ -4,16 +4,23 @@
 // of the copying, and the run replaces those links in their turn.
 #pragma once
 
-#include "checkpoint/recovery/part_survey.hpp"
+#include "checkpoint/recovery/part_transfer.hpp"
+#include "checkpoint/recovery/side_jobs.hpp"
 
 namespace spikemux::checkpoint {
 
-/// Collective. `links` are the surveys of the chain's. The files are checked and copied while `replay` runs,
-/// which may use Channel::main. Each folder's leader must have seen to its mark. Returns the surveys with the
-/// new places. `former_sites` is the number of sites in the run's newest mark, or 0 on a process that does
-/// not have it. Throws Damage.
-std::vector<PartSurvey> mend_chain(const Context& context, const Chain& chain,
-                                   std::span<const PartSurvey> links, Machine former_sites,
-                                   const std::function<void(const LinkFiles&)>& replay);
+struct MendedChain {
+  std::vector<PartSurvey> links;  ///< With the new places.
+  std::vector<Places> pairs;      ///< By link, or empty. A part that has reached these needs no other site.
+};
+
+/// Collective. `links` are the surveys of the chain's. The `jobs` check and copy the files while `replay` and
+/// then `meanwhile` run, which may use Channel::main. It finishes all `jobs`. Each folder's leader must have
+/// seen to its mark. `former_sites` is the number of sites in the run's newest mark, or 0 on a process that
+/// does not have it. Throws Damage.
+MendedChain mend_chain(const Context& context, SideJobs& jobs, const Chain& chain,
+                       std::span<const PartSurvey> links, Machine former_sites,
+                       const std::function<void(const LinkFiles&)>& replay,
+                       const std::function<void()>& meanwhile);
 
 }  // namespace spikemux::checkpoint

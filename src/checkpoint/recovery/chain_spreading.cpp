@@ -1,8 +1,7 @@
 #include "checkpoint/recovery/chain_spreading.hpp"
 
-#include "checkpoint/epoch/collectives.hpp"
-#include "checkpoint/epoch/site_pairs.hpp"
 #include "checkpoint/recovery/apart_notes.hpp"
+#include "checkpoint/recovery/chain_stock.hpp"
 #include "checkpoint/recovery/obstacles.hpp"
 #include "checkpoint/recovery/part_transfer.hpp"
 
@@ -27,40 +26,6 @@ struct Plan {
   std::vector<Places> before;
   std::vector<Places> after;
 };
-
-struct Stock {
-  std::vector<std::uint64_t> room;              ///< By site.
-  std::vector<std::vector<PlacedPart>> placed;  ///< By link and part.
-};
-
-/// Collective. The `full` sites have no room, whatever their disks say.
-Stock take_stock(const Context& context, const Chain& chain, std::span<const PartSurvey> links,
-                 std::span<const Machine> full) {
-  const Machine sites = context.sites.count();
-  std::vector<std::uint64_t> bytes(sites);  // each site's free room, and then the size of each part
-  if (context.leads() && std::ranges::count(full, context.site()) == 0)
-    bytes[context.site()] = context.disk.free_bytes(context.folder);
-  for (const PartSurvey& parts : links) {
-    for (Rank part = 0; part < parts.places.size(); ++part)
-      bytes.push_back(
-          parts.places[part].supplier == context.rank() ? supplied_bytes(context.disk, parts, part) : 0);
-  }
-  bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::max);
-
-  std::vector<std::vector<PlacedPart>> placed;
-  std::size_t next = sites;
-  for (const PartSurvey& parts : links) {
-    const CopyLayout& usual = context.ring.layout_for(chain.links[placed.size()]);
-    std::vector<PlacedPart>& link = placed.emplace_back();
-    for (Rank part = 0; part < parts.places.size(); ++part) {
-      link.push_back({parts.places[part].sites, bytes[next++]});
-      if (parts.places.size() == context.communicator.size())
-        link.back().usual = usual.sites_for(part, context.sites);
-    }
-  }
-  bytes.resize(sites);
-  return {std::move(bytes), std::move(placed)};
-}
 
 Plan plan_moves(const Context& context, const Stock& stock) {
   const auto& [room, placed] = stock;
@@ -170,10 +135,28 @@ void add_copies(const Context& context, const Chain& chain, std::vector<PartSurv
   }
 }
 
+/// Collective. Removes the files that a mending has replaced with a pair.
+void leave_to_pairs(const Context& context, const Link& link, PartSurvey& parts, const Places& pairs) {
+  Places held;
+  for (Rank part = 0; part < pairs.size(); ++part) {
+    auto& [sites, supplier] = parts.places[part];
+    held.push_back(sites);
+    if (std::ranges::includes(sites.all(), pairs[part].all()) &&
+        pairs[part].contains(context.sites.of(supplier)))
+      sites = pairs[part];
+  }
+  Places kept;
+  for (const PartPlace& place : parts.places) kept.push_back(place.sites);
+  if (!pairs.empty() && kept != held) vacate(context, link, held, kept);
+}
+
 }  // namespace
 
-std::vector<Link> spread_chain(const Context& context, const Chain& chain, std::vector<PartSurvey> links,
+std::vector<Link> spread_chain(const Context& context, const Chain& chain, MendedChain mended,
                                RunObserver& observer) {
+  std::vector<PartSurvey>& links = mended.links;
+  for (std::size_t nth = 0; nth < mended.pairs.size(); ++nth)
+    leave_to_pairs(context, chain.links[nth], links[nth], mended.pairs[nth]);
   if (context.sites.count() == 1 || close_links(context, chain, links).empty()) return {};
   std::vector<Machine> full;
   for (int attempt = 0; attempt < most_attempts; ++attempt) {

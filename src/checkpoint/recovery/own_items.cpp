@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
@@ -100,24 +99,36 @@ class ItemFetch {
     }
   }
 
-  /// See LinkFiles::Fetch. Gives the counts of the files that this process has supplied.
-  Counts run(Channel channel = Channel::main, const std::function<void(std::size_t)>& tell = {}) {
-    std::size_t finished = 0;
-    const auto finish_before = [&](std::size_t state) {
-      while (finished < state) moved_.at(finished++)->finish();
-      if (tell) tell(finished);
+  /// Collective. Gives the counts of the files that this process has supplied.
+  Counts run() { return send(Channel::main, {}); }
+
+  /// See LinkFiles::Fetch. `ends` has, for each number of states that the replay wants, how many may come.
+  void run_beside(const std::vector<std::size_t>& ends, Channel channel, const LinkFiles::Tell& tell) {
+    const auto on_progress = [&](std::size_t state, bool is_held_up) {
+      finish_before(state);
+      tell(state, is_held_up ? std::ranges::upper_bound(ends, state) - ends.begin() : 0);
     };
-    const auto add = [&](std::size_t state, SourceId id, ByteView item) { moved_.at(state)->add(id, item); };
-    Counts counts = send_to_owners(context_, supplied_, add, channel, finish_before);
-    finish_before(moved_.size());
-    return counts;
+    send(channel, {[&] { return ends.at(tell(finished_, 0)); }, on_progress});
+    tell(finished_, 0);
   }
 
   /// From any thread, once it has come.
   std::unique_ptr<MovedItems> take(std::size_t state) { return std::move(moved_[state]); }
 
  private:
+  Counts send(Channel channel, const Pace& pace) {
+    const auto add = [&](std::size_t state, SourceId id, ByteView item) { moved_.at(state)->add(id, item); };
+    Counts counts = send_to_owners(context_, supplied_, add, channel, pace);
+    finish_before(moved_.size());
+    return counts;
+  }
+
+  void finish_before(std::size_t state) {
+    while (finished_ < state) moved_.at(finished_++)->finish();
+  }
+
   const Context& context_;
+  std::size_t finished_ = 0;
   std::vector<SuppliedPart> supplied_;
   std::vector<std::unique_ptr<MovedItems>> moved_;  // by state
 };
@@ -180,34 +191,55 @@ ChainItems::ChainItems(const Context& context, Step step, const Chain& chain,
   most_moved_ = all_reduce(context.communicator, Channel::main, most_moved_, Reduction::max);
 }
 
+std::uint64_t ChainItems::room_of(std::size_t nth) const {
+  return chain_.links[nth].kind() == StateKind::slices ? most_moved_[nth] : planned_room() / 2;
+}
+
+std::uint64_t ChainItems::planned_room() const { return 3 * context_.placement.largest_count(); }
+
+std::size_t ChainItems::end_of_room(std::size_t first, std::size_t least_end, std::uint64_t room) const {
+  std::size_t end = first;
+  for (std::uint64_t taken = 0; end < surveys_.size() && !surveys_[end].can_come_home; ++end) {
+    taken += room_of(end);
+    if (taken > room && end >= least_end) break;
+  }
+  return end;
+}
+
+void ChainItems::make_fetch(std::size_t end) {
+  end_fetched_ = end;
+  fetch_ = std::make_shared<ItemFetch>(
+      context_, step_, surveys_.subspan(first_fetched_, end - first_fetched_), "base", first_fetched_);
+}
+
+bool ChainItems::begin_fetch_beside() {
+  make_fetch(end_of_room(first_fetched_, surveys_.size(), 0));
+  std::vector<std::size_t> ends;
+  for (std::size_t wanted = first_fetched_; wanted <= end_fetched_; ++wanted) {
+    const std::size_t oldest_held = std::max(wanted, first_fetched_ + 2) - 2;
+    ends.push_back(end_of_room(oldest_held, wanted, planned_room()) - first_fetched_);
+  }
+  // The task shares the fetch, since an error of the replay does not wait for the task.
+  return links_.begin_fetch(std::bind_front(&ItemFetch::run_beside, fetch_, std::move(ends)));
+}
+
+// The replay still holds a link of the fetch before, so each has half of the room.
+void ChainItems::fetch_now() {
+  const std::size_t all = end_of_room(first_fetched_, first_fetched_ + 1, planned_room());
+  const bool takes_all = all == surveys_.size() && first_fetched_ == 0;
+  make_fetch(takes_all ? all : end_of_room(first_fetched_, first_fetched_ + 1, planned_room() / 2));
+  fetch_->run();
+}
+
 std::unique_ptr<OwnItems> ChainItems::open(std::size_t nth) {
   if (chain_.links[nth].id.step == 0) return nullptr;
   if (surveys_[nth].at_hand) return std::make_unique<OwnItems>(context_, links_.of(nth));
   if (surveys_[nth].can_come_home)
     return std::make_unique<OwnItems>(context_, step_, links_.of(nth), "base", nth);
   if (nth >= end_fetched_) {
-    // The room is planned for two fetches, each with all items of a link and a half. If few have moved, one
-    // fetch does for both, since the second would wait behind the copies. A whole checkpoint is as large as
-    // all links.
-    const std::uint64_t count = context_.placement.largest_count();
-    const bool takes_all = std::ranges::max(most_moved_) <= count / 2 &&
-                           std::reduce(most_moved_.begin(), most_moved_.end()) <= 3 * count;
-    const std::uint64_t most = takes_all ? 3 * count : 3 * count / 2;
-    const auto is_small = [&](std::size_t link) {
-      return link < surveys_.size() && chain_.links[link].kind() == StateKind::slices &&
-             !surveys_[link].can_come_home;
-    };
-    std::uint64_t moved = most_moved_[nth];
-    for (end_fetched_ = nth + 1; is_small(nth) && is_small(end_fetched_); ++end_fetched_) {
-      moved += most_moved_[end_fetched_];
-      if (moved > most) break;
-    }
     first_fetched_ = nth;
-    fetch_ =
-        std::make_shared<ItemFetch>(context_, step_, surveys_.subspan(nth, end_fetched_ - nth), "base", nth);
-    // The task shares it, since an error of the replay does not wait for the task.
-    is_beside_ = links_.begin_fetch(std::bind_front(&ItemFetch::run, fetch_));
-    if (!is_beside_) fetch_->run();
+    is_beside_ = begin_fetch_beside();
+    if (!is_beside_) fetch_now();
   }
   auto items = std::make_unique<OwnItems>(context_, links_.of(nth));
   if (is_beside_) links_.await_fetch(nth - first_fetched_ + 1);

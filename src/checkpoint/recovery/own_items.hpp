@@ -41,9 +41,8 @@ class OwnItems final : public ItemReader {
   std::vector<std::uint8_t> reader_of_;  // by a source's index
 };
 
-/// Gives the items of a chain's links, oldest first. Where few have moved, those of many links are fetched at
-/// once: each link of a lost machine lies on another disk, and all of those then send side by side.
-/// The first fetch goes on beside the replay, which waits only for the link that it opens.
+/// Gives the items of a chain's links, oldest first. One fetch goes on beside the replay, as far ahead of it
+/// as the room for scratch files allows. The replay waits only for the link that it opens.
 class ChainItems {
  public:
   /// Collective, as is open(). `surveys` are as the links were found, and `links` may wait for mended ones.
@@ -54,6 +53,16 @@ class ChainItems {
   std::unique_ptr<OwnItems> open(std::size_t nth);
 
  private:
+  /// For scratch files, in items of a link. A whole checkpoint has room of its own, and counts as half.
+  std::uint64_t planned_room() const;
+  std::uint64_t room_of(std::size_t nth) const;
+  /// Of the links from `first` on that can be fetched together, and that either fit or precede `least_end`.
+  std::size_t end_of_room(std::size_t first, std::size_t least_end, std::uint64_t room) const;
+  /// These three begin at `first_fetched_`.
+  void make_fetch(std::size_t end);
+  bool begin_fetch_beside();
+  void fetch_now();
+
   const Context& context_;
   Step step_;
   const Chain& chain_;

@@ -58,8 +58,11 @@ Rank examiner_of(std::span<const Rank> ranks, Rank part);
 
 /// What a replay gets from the mending of its chain.
 struct LinkFiles {
-  /// Collective, on that channel. It tells how many of its links have come.
-  using Fetch = std::function<void(Channel, const std::function<void(std::size_t links)>& tell)>;
+  /// A fetch tells how many of its links have come. The call waits until the replay wants at least
+  /// `least_wanted` of them, and gives how many it wants.
+  using Tell = std::function<std::size_t(std::size_t links, std::size_t least_wanted)>;
+  /// Collective, on that channel.
+  using Fetch = std::function<void(Channel, const Tell&)>;
 
   /// Gives the files of the `nth` link, and may wait for them.
   std::function<PartSurvey(std::size_t nth)> of;

@@ -28,9 +28,13 @@ class SuppliedFile {
     return damage_if_broken(path_, [&] { return file_->size(); });
   }
 
-  Outflow outflow_to(Rank to) const {
+  Outflow outflow_to(Rank to, SendingPace* pace) const {
     auto next = damage_if_broken(path_, [&] { return chunks_of(*file_); });
-    return {to, [this, next](Bytes& chunk) { damage_if_broken(path_, [&] { next(chunk); }); }};
+    if (pace != nullptr) pace->begin_file();
+    return {to, [this, next, pace](Bytes& chunk) {
+              if (pace != nullptr) pace->before_chunk();
+              damage_if_broken(path_, [&] { next(chunk); });
+            }};
   }
 
  private:
@@ -54,7 +58,8 @@ void add_shipments(std::vector<Shipment>& shipments, const Path& folder, const P
   for (const Transfer& each : transfers) shipments.push_back({each, folder, &parts});
 }
 
-void transfer_round(const Context& context, std::span<const Shipment> round, const Storing& storing) {
+void transfer_round(const Context& context, std::span<const Shipment> round, const Storing& storing,
+                    SendingPace* pace) {
   std::optional<SuppliedFile> sent;
   std::optional<Outflow> outflow;
   std::deque<NewFile> copies;
@@ -64,7 +69,7 @@ void transfer_round(const Context& context, std::span<const Shipment> round, con
     const auto [part, from, to] = shipment.transfer;
     const Path& folder = shipment.folder;
     if (from == context.rank()) {
-      outflow = sent.emplace(context.disk, *shipment.parts, part).outflow_to(to);
+      outflow = sent.emplace(context.disk, *shipment.parts, part).outflow_to(to, pace);
     } else if (to == context.rank()) {
       Inflow inflow;
       storing([&, part = part, from = from] {
@@ -99,7 +104,8 @@ void transfer_round(const Context& context, std::span<const Shipment> round, con
 
 /// In each round, a process sends at most one file. It gets several only if their senders have no other,
 /// since those share its link.
-void send_parts(const Context& context, std::vector<Shipment> shipments, const Storing& storing) {
+void send_parts(const Context& context, std::vector<Shipment> shipments, const Storing& storing,
+                SendingPace* pace = nullptr) {
   while (!shipments.empty()) {
     std::vector<Shipment> round;
     std::set<Rank> senders;
@@ -114,7 +120,7 @@ void send_parts(const Context& context, std::vector<Shipment> shipments, const S
         return true;
       });
     }
-    transfer_round(context, round, storing);
+    transfer_round(context, round, storing, pace);
   }
 }
 
@@ -154,14 +160,16 @@ std::vector<Machine> offer_parts(const Context& context, const Link& link, PartS
   return offer_parts(context, {{link, &parts, std::move(transfers)}});
 }
 
-std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links) {
+std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links,
+                                 SendingPace* pace) {
   const auto folder_of = [&](const Link& link) { return context.folder_of(link.id, link.kind()); };
   std::vector<Shipment> shipments;
   for (const auto& [link, parts, transfers] : links)
     add_shipments(shipments, folder_of(link), *parts, transfers);
   if (shipments.empty()) return {};
   Obstacles obstacles;
-  send_parts(context, std::move(shipments), [&](const auto& step) { obstacles.attempt(step); });
+  send_parts(
+      context, std::move(shipments), [&](const auto& step) { obstacles.attempt(step); }, pace);
   std::vector<Machine> barred = obstacles.sites(context);
   for (LinkTransfers& offered : links) {
     std::erase_if(offered.transfers, [&](const Transfer& each) {

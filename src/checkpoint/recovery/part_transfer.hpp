@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/recovery/part_survey.hpp"
+#include "checkpoint/recovery/sending_pace.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -33,7 +34,8 @@ struct LinkTransfers {
 };
 
 /// Likewise for several links at once, so that all disks that have something to send do so side by side.
-std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links);
+std::vector<Machine> offer_parts(const Context& context, std::vector<LinkTransfers> links,
+                                 SendingPace* pace = nullptr);
 
 /// Of a link, by part.
 using Places = std::vector<SiteSet>;

@@ -27,6 +27,7 @@
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/form_choice.hpp"
 #include "checkpoint/witness/run_witness.hpp"
+#include "exchange/group/member.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -242,13 +243,24 @@ void trust_mended_files(const Context& context, const StartingPoint& start, std:
 }
 
 struct FoundStart {
-  StartingPoint start;
   ReplayStart first;  ///< A branch's first checkpoint, if it is whole and the start is a later one.
-  std::vector<PartSurvey> links;  ///< Of the start's chain, once it is mended.
+  MendedChain chain;  ///< The start's.
 };
 
+/// Collective. Nothing is written meanwhile, so the disks go through the same states as if all had waited.
+void go_ahead_of(SideJobs& jobs, const Context& context, const RecoveryOptions& options,
+                 const GoAhead& go_ahead) {
+  const std::optional<Duration> patience = options.checkpoints.longest_wait_for_copies;
+  // A peer that simulates could shut out the task that sends.
+  if (!patience || context.communicator.impl().member.can_be_shut_out()) return;
+  if (!holds_anywhere(context.communicator, Channel::main, !jobs.end_within(*patience))) return;
+  jobs.pace().yield_to_spikes();
+  go_ahead([&] { return jobs.have_ended(); });
+}
+
 FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOptions& options,
-                      const Mark& mark, Step held, Machine former_sites, RunObserver& observer) {
+                      const Mark& mark, Step held, Machine former_sites, RunObserver& observer,
+                      StartingPoint& start, const GoAhead& go_ahead) {
   const Step saved = mark.saved;
   const Findings found = search_folders(context, simulation, options, mark, held, observer);
   const auto& [record, summary, choice] = found;
@@ -286,7 +298,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
                                    choice.replays_after() + 1, choice.step()));
   }
 
-  StartingPoint start{.step = summary ? summary->step : choice.step(), .saved = choice.step()};
+  start = {.step = summary ? summary->step : choice.step(), .saved = choice.step()};
   const bool drops_later_record =
       choice.doubts_later_record || !(options.keeps_taken_back || options.stands(record.whole_through()));
   start.held = std::max(start.step, drops_later_record ? 0 : std::min(held, record.whole_through()));
@@ -305,33 +317,34 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
       choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
-  std::vector<PartSurvey> mended;
-  if (start.checkpoint) {
-    const Chain& chain = start.checkpoint->chain;
-    const std::span found_links = std::span(choice.replay.links).first(chain.links.size());
-    mended = mend_chain(context, chain, with_checks_unless(is_live, found_links), former_sites,
-                        [&, &chosen = choice](const LinkFiles& links) {
-                          if (needs_state) load(context, simulation, chosen, links, start);
-                        });
-  } else if (needs_state) {
-    simulation.reset();
-  }
-  if (summary) {
-    if (needs_state) start.repeats_from = start.counts;
-    start.counts = context.rank() == 0 ? summary->counts : Counts();
-  }
-  if (!needs_log(context, options.checkpoints, simulation.replayer())) {
-    start.log.reset();
-  } else if (!start.log) {
-    start.log.emplace(context.placement, context.rank(), start.step);
-  }
-  return {std::move(start), std::move(first), std::move(mended)};
+  const auto restore_state = [&, &chosen = choice, &ended = summary](const LinkFiles& links) {
+    if (needs_state) start.checkpoint ? load(context, simulation, chosen, links, start) : simulation.reset();
+    if (ended) {
+      if (needs_state) start.repeats_from = start.counts;
+      start.counts = context.rank() == 0 ? ended->counts : Counts();
+    }
+    if (!needs_log(context, options.checkpoints, simulation.replayer())) {
+      start.log.reset();
+    } else if (!start.log) {
+      start.log.emplace(context.placement, context.rank(), start.step);
+    }
+  };
+  const Chain chain = start.checkpoint ? start.checkpoint->chain : Chain();
+  const bool simulates_freely =
+      !chain.empty() && !summary && !options.taken_back && start.step < options.last_step;
+  const std::span found_links = std::span(choice.replay.links).first(chain.links.size());
+  SideJobs jobs(context);
+  MendedChain mended = mend_chain(context, jobs, chain, with_checks_unless(is_live, found_links),
+                                  former_sites, restore_state, [&] {
+                                    if (simulates_freely) go_ahead_of(jobs, context, options, go_ahead);
+                                  });
+  return {std::move(first), std::move(mended)};
 }
 
 }  // namespace
 
-StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions& options,
-                      RunObserver& observer) {
+void recover(Context& context, Simulation& simulation, RecoveryOptions& options, RunObserver& observer,
+             StartingPoint& start, const GoAhead& go_ahead) {
   const MarkFile file = stored_mark(context);
   const Mark& stored = file.mark;
   const Mark mark = agree_on_mark(context, with_spread_record(file));
@@ -354,8 +367,8 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
     if (context.sites.count() > 1) context.disk.sync_folder(checkpoints_in(context.folder));  // for the probe
   }
   const Machine former_sites = file.format != 0 && stored.epoch == mark.epoch ? file.content.disks : 0;
-  auto [start, first, links] =
-      find_start(context, simulation, options, newest, mark.held, former_sites, observer);
+  auto [first, chain] =
+      find_start(context, simulation, options, newest, mark.held, former_sites, observer, start, go_ahead);
   trust_mended_files(context, start, options.distrusted);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   const bool has_sample_digests =
@@ -386,10 +399,9 @@ StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions&
   for (const NeededState& state : states_needed_by(start.checkpoint, start.reserve))
     move_copies_apart(context, state.id, state.kind);
   if (start.checkpoint)
-    start.close_links = spread_chain(context, start.checkpoint->chain, std::move(links), observer);
+    start.close_links = spread_chain(context, start.checkpoint->chain, std::move(chain), observer);
   if (older && start.step == options.last_step) mend_fallback(context, *older, options.distrusted);
   if (!options.keeps_taken_back) simulation.on_recovered();
-  return std::move(start);
 }
 
 }  // namespace spikemux::checkpoint

@@ -28,9 +28,14 @@ struct RecoveryOptions {
   bool stands(Step step) const { return !taken_back || step < taken_back->first; }
 };
 
+/// Collective. May simulate on from the start, but must write nothing, and ends soon after `has_copied` has
+/// become true on all processes.
+using GoAhead = std::function<void(const std::function<bool()>& has_copied)>;
+
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:
 /// it, all that it builds on and the record up to its step are on sites that lie apart, if there are several.
-StartingPoint recover(Context& context, Simulation& simulation, RecoveryOptions& options,
-                      RunObserver& observer);
+/// If that takes long, it calls `go_ahead` meanwhile, when `start` has its steps, checkpoint and log.
+void recover(Context& context, Simulation& simulation, RecoveryOptions& options, RunObserver& observer,
+             StartingPoint& start, const GoAhead& go_ahead);
 
 }  // namespace spikemux::checkpoint

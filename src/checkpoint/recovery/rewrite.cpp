@@ -83,16 +83,21 @@ std::vector<Parcel> next_parcels(const Context& context, Supply& supply, const I
 }  // namespace
 
 Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take,
-                      Channel channel, const std::function<void(std::size_t)>& on_progress) {
+                      Channel channel, const Pace& pace) {
   constexpr std::uint64_t none = ~std::uint64_t{0};
   Communicator& communicator = context.communicator;
   Supply supply(context, supplied);
   for (;;) {
     const std::uint64_t own = supply.has_more() ? supply.file().state : none;
-    const std::uint64_t state = all_reduce(communicator, channel, {own}, Reduction::min)[0];
-    if (state == none) return supply.counts();
-    if (on_progress) on_progress(state);
-    for (const Parcel& parcel : communicator.all_to_all(channel, next_parcels(context, supply, take))) {
+    const std::vector<std::uint64_t> least =
+        all_reduce(communicator, channel, {own, pace.limit ? pace.limit() : none}, Reduction::min);
+    if (least[0] == none) return supply.counts();
+    const bool is_held_up = least[0] >= least[1];
+    if (pace.on_progress) pace.on_progress(least[0], is_held_up);
+    if (is_held_up) continue;
+    std::vector<Parcel> parcels =
+        own < least[1] ? next_parcels(context, supply, take) : std::vector<Parcel>();
+    for (const Parcel& parcel : communicator.all_to_all(channel, std::move(parcels))) {
       for (ByteReader input(parcel.bytes); !input.empty();) {
         const std::size_t state = input.varint();
         const auto id = input.get<SourceId>();

@@ -14,12 +14,18 @@ struct SuppliedPart {
 
 using ItemSink = std::function<void(std::size_t state, SourceId id, ByteView item)>;
 
+/// For a sending whose receivers have room for only some states at a time.
+struct Pace {
+  /// The first state that must not come yet.
+  std::function<std::size_t()> limit;
+  /// All items before that state have come. If it `is_held_up`, the call waits until the limit is beyond it.
+  std::function<void(std::size_t state, bool is_held_up)> on_progress;
+};
+
 /// Collective. `supplied` holds one file for each part, over all processes. Gives this process's items to
-/// `take`, and returns the counts of the files that it supplied. The states must ascend. Meanwhile it tells
-/// `on_progress` of a state before which all items have come.
+/// `take`, and returns the counts of the files that it supplied. The states must ascend.
 Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take,
-                      Channel channel = Channel::main,
-                      const std::function<void(std::size_t state)>& on_progress = {});
+                      Channel channel = Channel::main, const Pace& pace = {});
 
 /// Collective. The keepers must hold the record up to `step`. Returns when this process has stored its new
 /// part.

@@ -70,12 +70,20 @@ void Monitor::finish(const Outcome& outcome) {
 }
 
 void Monitor::on_join() {
+  is_ahead_ = false;
   const bool is_first = notes_.joined.exchange(communicator_.liveness().epoch) == 0;
   if (is_first && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     job_.on_first_join();
 }
 
+void Monitor::on_ahead(Step step) {
+  is_ahead_ = true;
+  progress_.tell_of_going_ahead(step, outbox_);
+  interval_began_ = Clock::now();
+}
+
 void Monitor::on_start(Step step) {
+  is_ahead_ = false;
   const Epoch epoch = notes_.joined;
   const bool is_first = notes_.started.exchange(epoch) == 0;
   const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});

@@ -61,6 +61,9 @@ class Monitor final : public RunObserver {
 
   /// Call it before an epoch's first collective, so that the launcher knows of it before any disk does.
   void on_join();
+  void on_ahead(Step step) override;
+  /// Whether the run simulates before its recovery has ended. The copying then slows some machines.
+  bool is_ahead() const { return is_ahead_; }
   void on_disks(Machine count) override;
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
@@ -121,6 +124,7 @@ class Monitor final : public RunObserver {
   bool has_told_of_datagrams_ = false;
   bool has_told_of_stop_ = false;
 
+  bool is_ahead_ = false;
   Histogram interval_times_;
   TimePoint interval_began_;
   bool moving_ = false;

@@ -53,6 +53,14 @@ void Progress::tell_of_start(Step step, Outbox& outbox) const {
     outbox.post(fmt::format("going on from step {} ({:.10g} ms)", step, step * model_.step_ms));
 }
 
+void Progress::tell_of_going_ahead(Step step, Outbox& outbox) const {
+  if (!shows_line_) return;
+  outbox.post(
+      fmt::format("simulating ahead from step {} ({:.10g} ms); the recovery still restores copies, and saves "
+                  "nothing until then",
+                  step, step * model_.step_ms));
+}
+
 void Progress::tell_of_blocked_datagrams() const {
   if (!speaks_for_machine(rank_, machines_, {})) return;
   mention(fmt::format(

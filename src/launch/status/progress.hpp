@@ -31,6 +31,8 @@ class Progress {
   void update(const ProcessStatus& status, Duration waited, TimePoint now, const std::string& vitals = {});
   /// Names the step from which a resume or a recovery goes on. Safe from another thread.
   void tell_of_start(Step step, Outbox& outbox) const;
+  /// Likewise, before the recovery has ended.
+  void tell_of_going_ahead(Step step, Outbox& outbox) const;
   void tell_of_blocked_datagrams() const;
 
  private:

@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from known_bugs import demand, open_bug
+from known_bugs import demand
 from lab import ENDLESS, send
 
 
@@ -121,7 +121,6 @@ def test_a_learning_run_leaves_at_most_half_a_minute_unsaved(lab, monkeypatch):
 
 
 @needs_gates
-@open_bug(614, "a lost disk's recovery waits for twice its weights, however slow the network is")
 def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab, monkeypatch):
     cluster = Cluster(lab, 3).run_until(150, "--checkpoint-every", 30, "--weights-every", "8checkpoints")
     shutil.rmtree(lab.path / cluster.folders[2])
@@ -130,7 +129,14 @@ def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab,
     ) as reached:
         runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
         reached()
-        demand(gets_beyond(runs[0], 1500, 5))
+        assert gets_beyond(runs[0], 2500, 60)
+        # The recovery has not ended, and so the saves of the steps 1800 to 2400 are left out.
+        assert "simulating ahead from step 1500" in runs[0].log
+        assert "going on from step" not in runs[0].log
+        assert runs[0].status()["state"] != "running"
+        assert runs[0].status()["last_saved_step"] == 1500
+    runs[0].when_logged("going on from step 1500")
+    runs[0].when(lambda status: status["last_saved_step"] > 2500, "a save")
 
 
 MANY_SAMPLES = """
