@@ -45,6 +45,9 @@ add_test(NAME simulation.KeepsThemInLiveMoves COMMAND fault_simulation --first 1
 add_test(NAME simulation.KeepsThemWithChanges COMMAND fault_simulation --first 1100000000 --count ${adoptions})
 add_test(NAME simulation.MendsKeptSteps COMMAND fault_simulation --first 50000000 --count ${adoptions})
 add_test(NAME simulation.MendsKeptStepsWithSlices COMMAND fault_simulation --first 1050000000 --count ${adoptions})
+add_test(NAME simulation.KeepsThemAheadOfRecoveries COMMAND fault_simulation --first 1060000000 --count ${adoptions})
+math(EXPR large "${seeds} / 30")
+add_test(NAME simulation.KeepsThemAheadOfAdoptions COMMAND fault_simulation --first 1510000000 --count ${large})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices simulation.ReplaysExactly
                      simulation.KeepsTheSaveBeforeAnUnsavedOnesAnchor simulation.TrustsAMendedLink
@@ -53,4 +56,5 @@ set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices 
                      simulation.KeepsThemWhileShardsMove simulation.KeepsThemInLiveMoves simulation.KeepsThemWithChanges
                      simulation.KeepsThemWithLongRecords simulation.KeepsThemWithLongRecordsAndSlices
                      simulation.MendsKeptSteps simulation.MendsKeptStepsWithSlices
+                     simulation.KeepsThemAheadOfRecoveries simulation.KeepsThemAheadOfAdoptions
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
