@@ -105,17 +105,16 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
 
 void IntervalLoop::go_ahead(const std::function<bool()>& has_copied) {
-  observer_.on_ahead(step_);
   const auto keeps_next = [&] { return is_kept_step(options_, next_interval().last); };
-  for (std::size_t held_bytes = 0; !has_stopped_ && step_ < last_step() && !is_laying() && !keeps_next();) {
+  while (!has_stopped_ && step_ < last_step() && !keeps_next()) {
     Ballot ballot = cast_ballot();
     ballot.any |= vote_not_yet | (has_copied() ? 0U : vote_copying) |
-                  (held_bytes < most_held_bytes ? 0U : vote_no_memory);
+                  (held_bytes_ < most_held_bytes ? 0U : vote_no_memory);
     const Ballot tally = simulate_interval(ballot);
     has_stopped_ = is_last(tally);
     if ((tally.any & vote_spill) != 0) {
       const SaveJob& job = held_cuts_.emplace_back(cut_record());
-      held_bytes += job.samples.bytes + job.spikes.size() * sizeof(Spike);
+      held_bytes_ += job.samples.bytes + job.spikes.size() * sizeof(Spike);
     }
     if ((tally.any & (vote_copying | vote_no_memory)) != vote_copying) return;
   }

@@ -111,6 +111,7 @@ class IntervalLoop {
   bool ends_unannounced_ = false;   // the last interval's deliveries may not have known
   bool has_stopped_ = false;        // while it was ahead of the recovery
   std::vector<SaveJob> held_cuts_;  // of the record, likewise
+  std::size_t held_bytes_ = 0;      // in those
   std::vector<Spike> record_;
   std::vector<Spike> fired_;  // of one interval, so that the application cannot touch earlier spikes
   SamplePacker samples_;

@@ -11,6 +11,7 @@
 #include "checkpoint/interval_loop.hpp"
 #include "checkpoint/moving/live_move.hpp"
 #include "checkpoint/recovery/branch_start.hpp"
+#include "checkpoint/recovery/going_ahead.hpp"
 #include "checkpoint/recovery/kept_mending.hpp"
 #include "checkpoint/recovery/origin.hpp"
 #include "checkpoint/saving/keeping.hpp"
@@ -117,8 +118,11 @@ class Runner {
       loop.emplace(context, start, simulation_, options_, observer_, so_far_, budget_);
     };
     recover_or_refuse(context, start, [&](const std::function<bool()>& has_copied) {
-      went_ahead = communicator_.scheduler().now();
-      make_loop();
+      if (!loop) {
+        went_ahead = communicator_.scheduler().now();
+        make_loop();
+        observer_.on_ahead(start.step);
+      }
       loop->go_ahead(has_copied);
     });
     recovery_.reported.epoch = context.epoch;
@@ -147,23 +151,31 @@ class Runner {
     witness_.consult(context, recovery_.reported.epoch);
     // The user's word holds only for this recovery, which must therefore find all that is lost.
     if (witness_.accepts_loss()) context.record_policy.newest_bytes = ~std::uint64_t{0};
+    // A folder that machines share is read sooner by all of them than by a job of its leader.
+    context.puts_off_stripes = options_.checkpoints.longest_wait_for_copies && recovery_.distrusted.empty() &&
+                               context.sites.count() == communicator_.machines().count();
     remove_unsaved_start(context, model_, origins_step_);
     recover(context, simulation_, recovery_, notices, start, go_ahead);
-    if (!context.follows_live_move) restore_kept_steps(context, start, notices);
+    if (!context.follows_live_move) restore_kept_steps(context, start, notices, go_ahead);
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
     if (is_refused) remove_probe(context);  // so the folder stays as it was
     std::rethrow_exception(unless_overtaken(context, std::current_exception()));
   }
 
-  void restore_kept_steps(const Context& context, StartingPoint& start, RunObserver& notices) {
+  void restore_kept_steps(const Context& context, StartingPoint& start, RunObserver& notices,
+                          const GoAhead& go_ahead) {
     const Path kept = kept_folder(context.folder, 0).parent_path();
     // Otherwise another user's branch might make it first.
     if (options_.checkpoints.keep_period > 0 && context.leads()) disk_.make_folder(kept);
     const bool is_due = start.checkpoint && is_kept_step(options_, start.saved);
     if (!is_due && !start.has_kept_folders) return;
-    start.kept = mend_kept_steps(context, start.checkpoint, options_.checkpoints.keep_period, is_due,
-                                 recovery_.distrusted, notices);
+    work_beside_intervals(context, start, recovery_, notices, go_ahead,
+                          [&](const Context& its_context, RunObserver& observer, SendingPace* pace) {
+                            start.kept = mend_kept_steps(its_context, start.checkpoint,
+                                                         options_.checkpoints.keep_period, is_due,
+                                                         recovery_.distrusted, observer, pace);
+                          });
     // They were mended under their old names.
     std::erase_if(recovery_.distrusted,
                   [&](const Path& file) { return file.native().starts_with(kept.native()); });

@@ -23,15 +23,16 @@ inline bool holds_anywhere(Communicator& communicator, Channel channel, bool hol
 }
 
 /// One of the processes' values that is not empty, if there is any. Those must mean the same.
-inline Bytes any_of_all(Communicator& communicator, Bytes own) {
-  return communicator.all_reduce(Channel::main, std::move(own), [](Bytes& total, ByteView other) {
+inline Bytes any_of_all(Communicator& communicator, Bytes own, Channel channel = Channel::main) {
+  return communicator.all_reduce(channel, std::move(own), [](Bytes& total, ByteView other) {
     if (total.empty()) total.assign(other.begin(), other.end());
   });
 }
 
-inline std::string any_text_of_all(Communicator& communicator, std::string_view own) {
+inline std::string any_text_of_all(Communicator& communicator, std::string_view own,
+                                   Channel channel = Channel::main) {
   const ByteView bytes = text_bytes(own);
-  const Bytes any = any_of_all(communicator, Bytes(bytes.begin(), bytes.end()));
+  const Bytes any = any_of_all(communicator, Bytes(bytes.begin(), bytes.end()), channel);
   return {reinterpret_cast<const char*>(any.data()), any.size()};
 }
 

@@ -38,6 +38,10 @@ struct Context {
   bool sources_grow = false;  ///< Then a whole checkpoint may have more than the placement.
   /// Nothing has failed since the last recovery, so this one reads only what it loads or copies.
   bool follows_live_move = false;
+  /// The survey leaves the record's stripes to a job that reads them before the recovery ends.
+  bool puts_off_stripes = false;
+  /// For surveys and the mending of kept steps, which may run in a task.
+  Channel channel = Channel::main;
 
   /// What the epoch writes into every file.
   StoredRun run() const { return {.id = id, .digest = model, .origin = origin, .witness = witness_name}; }

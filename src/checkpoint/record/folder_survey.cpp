@@ -21,11 +21,16 @@ std::optional<MarkFile> mark_with_lists(const Context& context, const std::vecto
   return file;
 }
 
-/// The step after which the site's segments may stay unread. Damage in a copy that the record's safety rests
-/// on must be found now, or the next lost disk could take the last one.
+/// Damage in a copy that the record's safety rests on must be found by the recovery, or the next lost disk
+/// could take the last one.
+bool must_read_stripes(const Context& context) {
+  return !context.follows_live_move && !(context.site() == 0 && can_do_without_first(context));
+}
+
+/// The step after which the survey leaves the site's segments unread.
 Step unread_after(const Context& context, const RecordFacts& facts) {
   if (context.follows_live_move) return 0;
-  return context.site() == 0 && can_do_without_first(context) ? facts.head_end : max_step;
+  return context.puts_off_stripes || !must_read_stripes(context) ? facts.head_end : max_step;
 }
 
 void set_aside(Disk& disk, std::span<const Path> segments) {
@@ -233,6 +238,10 @@ std::vector<SegmentFile> FolderSurvey::unread_files() const {
     for (const StoredPiece& piece : pieces) files.push_back(piece.file);
   }
   return files;
+}
+
+std::vector<SegmentFile> FolderSurvey::put_off_files() const {
+  return must_read_stripes(context_) ? unread_files() : std::vector<SegmentFile>();
 }
 
 void FolderSurvey::set_damaged_aside() const {

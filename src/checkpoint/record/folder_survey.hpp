@@ -46,6 +46,8 @@ class FolderSurvey {
   /// The files of some steps that this process has found.
   std::vector<StoredPiece> pieces_of(const FoundSteps& found, StepRange range) const;
   std::vector<SegmentFile> unread_files() const;
+  /// Those of them that must be read before the recovery ends: see Context::puts_off_stripes.
+  std::vector<SegmentFile> put_off_files() const;
   void set_damaged_aside() const;
 
  private:

@@ -27,9 +27,7 @@ std::vector<std::uint64_t> sizes_of_intact(const Context& context, std::span<con
   std::vector<std::uint64_t> sizes(files.size());
   for_each_file(context, files.size(), [&](std::size_t i) {
     try {
-      const SegmentReader reader = verified(context, files[i]);
-      reader.file().sync();
-      sizes[i] = reader.file().size();
+      sizes[i] = read_back_and_sync(context, files[i]);
     } catch (const Damage&) {
     }
   });
@@ -44,6 +42,12 @@ void require_own_segment(const Context& context, const SegmentReader& segment) {
 
 std::uint64_t read_back(const Context& context, const SegmentFile& file) {
   return verified(context, file).file().size();
+}
+
+std::uint64_t read_back_and_sync(const Context& context, const SegmentFile& file) {
+  const SegmentReader reader = verified(context, file);
+  reader.file().sync();
+  return reader.file().size();
 }
 
 void for_each_file(const Context& context, std::size_t count, const std::function<void(std::size_t)>& work) {

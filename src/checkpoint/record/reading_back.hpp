@@ -24,6 +24,9 @@ void require_own_segment(const Context& context, const SegmentReader& segment);
 /// Gives the file's size. Throws Damage.
 std::uint64_t read_back(const Context& context, const SegmentFile& file);
 
+/// Likewise, and makes it durable, since someone may have copied it here.
+std::uint64_t read_back_and_sync(const Context& context, const SegmentFile& file);
+
 /// Calls `work` once for each index below `count`, which stands for a file. Many files get all cores.
 /// Rethrows one of the errors.
 void for_each_file(const Context& context, std::size_t count, const std::function<void(std::size_t)>& work);

@@ -43,7 +43,8 @@ class Mending {
     has_replayed_ = true;
     replay_news_->notify();
     jobs_.attempt(meanwhile);
-    jobs_.finish();
+    jobs_.join();
+    jobs_.rethrow_error();
     return {std::move(mended_links_), std::move(plan_.pairs)};
   }
 

@@ -15,7 +15,7 @@ struct MendedChain {
 };
 
 /// Collective. `links` are the surveys of the chain's. The `jobs` check and copy the files while `replay` and
-/// then `meanwhile` run, which may use Channel::main. It finishes all `jobs`. Each folder's leader must have
+/// then `meanwhile` run, which may use Channel::main. It joins all `jobs`. Each folder's leader must have
 /// seen to its mark. `former_sites` is the number of sites in the run's newest mark, or 0 on a process that
 /// does not have it. Throws Damage.
 MendedChain mend_chain(const Context& context, SideJobs& jobs, const Chain& chain,

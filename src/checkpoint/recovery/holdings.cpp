@@ -54,7 +54,7 @@ std::vector<Holding> merge_over_processes(const Context& context, const std::vec
     for (Rank part = 0; const Holding& holding : unpack(sites, other)) merged.at(part++).merge(holding);
     total = pack(sites, merged);
   };
-  return unpack(sites, reduce_lists(context.communicator, Channel::main, pack(sites, own), merge));
+  return unpack(sites, reduce_lists(context.communicator, context.channel, pack(sites, own), merge));
 }
 
 }  // namespace spikemux::checkpoint

@@ -34,13 +34,14 @@ class KeptStep final : private RunObserver {
  public:
   /// The folder of `kept` is the step's, and its disk is `disk`.
   KeptStep(const Context& kept, LenientDisk& disk, Step step, const std::set<Path>& distrusted,
-           RunObserver& observer)
+           RunObserver& observer, SendingPace* pace)
       : kept_(kept),
         disk_(disk),
         folders_(search_path(kept, false)),
         step_(step),
         distrusted_(distrusted),
-        observer_(observer) {}
+        observer_(observer),
+        pace_(pace) {}
 
   /// Reads all files of the newest. The folder may hold several, if a recovery has stored the step anew.
   Version find_version() {
@@ -75,8 +76,8 @@ class KeptStep final : private RunObserver {
       };
       removal.add_earlier(is_needless, kind);
     }
-    removal.carry_out(Channel::main);
-    if (holds_anywhere(kept_.communicator, Channel::main, has_met_damage_) && kept_.leads())
+    removal.carry_out(kept_.channel);
+    if (holds_anywhere(kept_.communicator, kept_.channel, has_met_damage_) && kept_.leads())
       std::ranges::for_each(version, [&](const SurveyedState& state) { remove_damaged_files(state.link); });
     if (!version.empty() || !kept_.leads()) return;
     for (auto kind = all_state_kinds.rbegin(); kind != all_state_kinds.rend(); ++kind) {
@@ -99,7 +100,7 @@ class KeptStep final : private RunObserver {
       std::ranges::copy(parse_all<CheckpointId>(list_unless_broken(kept_.disk, states)),
                         std::back_inserter(ids));
     }
-    return reduce_lists(kept_.communicator, Channel::main, sorted(ids), [](auto& total, const auto& other) {
+    return reduce_lists(kept_.communicator, kept_.channel, sorted(ids), [](auto& total, const auto& other) {
       total.insert(total.end(), other.begin(), other.end());
       sort_newest_first(total);
     });
@@ -141,9 +142,9 @@ class KeptStep final : private RunObserver {
     const CopyLayout& usual = is_link ? kept_.ring.layout_for(link) : kept_.ring.layout_for(parts.chain);
     const std::optional<MissingCopies> plan = plan_missing_copies(kept_, parts, usual);
     if (!plan || !take(room, parts, plan->transfers)) return false;
-    if (!offer_parts(kept_, link, parts, plan->transfers).empty()) return false;
+    if (!offer_parts(kept_, {{link, &parts, plan->transfers}}, pace_).empty()) return false;
     // Otherwise each change of the list would add to the room that it takes.
-    if (!holds_anywhere(kept_.communicator, Channel::main, disk_.has_refused()))
+    if (!holds_anywhere(kept_.communicator, kept_.channel, disk_.has_refused()))
       vacate(kept_, link, plan->before, plan->after);
     return true;
   }
@@ -160,12 +161,12 @@ class KeptStep final : private RunObserver {
       } catch (const Damage&) {
         has_failed = true;
       }
-    return !holds_anywhere(kept_.communicator, Channel::main, has_failed);
+    return !holds_anywhere(kept_.communicator, kept_.channel, has_failed);
   }
 
   bool take(SpareRoom& room, const PartSurvey& parts, std::span<const Transfer> transfers) const {
     const std::uint64_t bytes = arriving_bytes(kept_, parts, transfers);
-    return !holds_anywhere(kept_.communicator, Channel::main, kept_.leads() && !room.take(bytes));
+    return !holds_anywhere(kept_.communicator, kept_.channel, kept_.leads() && !room.take(bytes));
   }
 
   /// Those that a kill has left.
@@ -220,6 +221,7 @@ class KeptStep final : private RunObserver {
   Step step_;
   const std::set<Path>& distrusted_;
   RunObserver& observer_;
+  SendingPace* pace_;
   bool has_met_damage_ = false;
 };
 
@@ -230,11 +232,13 @@ struct NotedStep {
 
 class KeptMending {
  public:
-  KeptMending(const Context& context, SpareRoom room, const std::set<Path>& distrusted, RunObserver& observer)
+  KeptMending(const Context& context, SpareRoom room, const std::set<Path>& distrusted, RunObserver& observer,
+              SendingPace* pace)
       : context_(context),
         room_(std::move(room)),
         distrusted_(distrusted),
         observer_(observer),
+        pace_(pace),
         disk_(context.disk) {}
 
   /// Collective. The steps that have a folder on any disk, each with the worst of its notes.
@@ -254,7 +258,7 @@ class KeptMending {
       total.erase(std::unique(total.begin(), total.end(), is_same), total.end());
     };
     std::map<Step, KeptCondition> steps;
-    for (const auto [step, condition] : reduce_lists(context_.communicator, Channel::main, own, unite))
+    for (const auto [step, condition] : reduce_lists(context_.communicator, context_.channel, own, unite))
       steps[step] = condition;
     return steps;
   }
@@ -262,7 +266,8 @@ class KeptMending {
   /// Collective. False if the step is incomplete.
   bool mend(Step step, KeptCondition noted, const std::optional<SavedCheckpoint>& newest, bool is_due) {
     const Step saved = newest ? newest->id.step : 0;
-    KeptStep kept(lenient_context(kept_folder(context_.folder, step)), disk_, step, distrusted_, observer_);
+    KeptStep kept(lenient_context(kept_folder(context_.folder, step)), disk_, step, distrusted_, observer_,
+                  pace_);
     Version version = kept.find_version();
     if (version.empty() && step == saved) {
       keep_anew(newest.value(), is_due);
@@ -282,7 +287,8 @@ class KeptMending {
     list_on_this_disk(step);
     const bool has_copies = kept.add_copies(version, room_, previous_);
     previous_ = kept_folder(context_.folder, step);
-    const std::string refusal = any_text_of_all(context_.communicator, disk_.take_refusal());
+    const std::string refusal =
+        any_text_of_all(context_.communicator, disk_.take_refusal(), context_.channel);
     if (has_copies && refusal.empty()) {
       kept.remove_all_but(version);
       conclude(step, KeptCondition::sound, "");
@@ -310,6 +316,7 @@ class KeptMending {
                                context_.keepers,
                                context_.ring});
       lenient_->sources_grow = context_.sources_grow;
+      lenient_->channel = context_.channel;
     }
     lenient_->folder = std::move(folder);
     disk_.take_refusal();
@@ -334,13 +341,13 @@ class KeptMending {
       throw_if_overtaken(context_);
       notes_->set(newest.id.step, KeptCondition::incomplete);
     }
-    context_.communicator.barrier(Channel::main);
+    context_.communicator.barrier(context_.channel);
     try {
       keep_states(context_, newest);
     } catch (const DiskError&) {
       if (is_due) throw;
     }
-    context_.communicator.barrier(Channel::main);
+    context_.communicator.barrier(context_.channel);
   }
 
   /// So that `status` tells of the step on a disk that gets none of its files.
@@ -361,6 +368,7 @@ class KeptMending {
   SpareRoom room_;
   const std::set<Path>& distrusted_;
   RunObserver& observer_;
+  SendingPace* pace_;
   LenientDisk disk_;
   std::optional<Context> lenient_;  // on `disk_`, and in the folder of the step at hand
   Path previous_;
@@ -376,15 +384,15 @@ bool has_kept_folders(const Context& context) {
 
 std::vector<Step> mend_kept_steps(const Context& context, const std::optional<SavedCheckpoint>& newest,
                                   Step keep_period, bool is_due, const std::set<Path>& distrusted,
-                                  RunObserver& observer) {
-  KeptMending mending(context, SpareRoom(context, newest, keep_period), distrusted, observer);
+                                  RunObserver& observer, SendingPace* pace) {
+  KeptMending mending(context, SpareRoom(context, newest, keep_period), distrusted, observer, pace);
   std::map<Step, KeptCondition> steps = mending.list_steps();
   if (is_due) steps.emplace(newest.value().id.step, KeptCondition::incomplete);
   std::vector<Step> usable;
   for (const auto& [step, noted] : steps) {
     if (mending.mend(step, noted, newest, is_due)) usable.push_back(step);
   }
-  if (!steps.empty()) context.communicator.barrier(Channel::main);  // All disks now have their notes.
+  if (!steps.empty()) context.communicator.barrier(context.channel);  // All disks now have their notes.
   return usable;
 }
 

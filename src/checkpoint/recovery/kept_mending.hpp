@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "checkpoint/recovery/sending_pace.hpp"
 #include "checkpoint/saving/retention.hpp"
 
 namespace spikemux::checkpoint {
@@ -16,6 +17,6 @@ bool has_kept_folders(const Context& context);
 /// ascending. Throws Damage.
 std::vector<Step> mend_kept_steps(const Context& context, const std::optional<SavedCheckpoint>& newest,
                                   Step keep_period, bool is_due, const std::set<Path>& distrusted,
-                                  RunObserver& observer);
+                                  RunObserver& observer, SendingPace* pace = nullptr);
 
 }  // namespace spikemux::checkpoint

@@ -73,13 +73,13 @@ std::uint64_t arriving_bytes(const Context& context, const PartSurvey& parts,
   for (const auto [part, from, to] : transfers) {
     if (from == context.rank()) bytes[context.sites.of(to)] += supplied_bytes(context.disk, parts, part);
   }
-  return all_reduce(context.communicator, Channel::main, bytes, Reduction::sum)[context.site()];
+  return all_reduce(context.communicator, context.channel, bytes, Reduction::sum)[context.site()];
 }
 
 bool have_room(const Context& context, const PartSurvey& parts, std::span<const Transfer> transfers) {
   const std::uint64_t own = arriving_bytes(context, parts, transfers);
   const bool is_short = context.leads() && own > 0 && context.disk.free_bytes(context.folder) < 2 * own;
-  return !holds_anywhere(context.communicator, Channel::main, is_short);
+  return !holds_anywhere(context.communicator, context.channel, is_short);
 }
 
 }  // namespace spikemux::checkpoint

@@ -82,7 +82,7 @@ std::vector<PartFile> deal_files(const Context& context, std::map<Rank, Bytes> b
   lists.reserve(by_rank.size());
   for (auto& list : by_rank) lists.push_back({list.first, std::move(list.second)});
   std::vector<PartFile> files;
-  for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
+  for (const Parcel& parcel : context.communicator.all_to_all(context.channel, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
       PartFile file{input.varint(), input.get<Rank>(), {input.varint() != 0}};
       file.name = input.text();
@@ -164,7 +164,7 @@ PartSurvey sum_up(const Context& context, std::span<Holding> holdings, std::span
   PartSurvey survey;
   if (context.sources_grow) {
     const std::uint64_t own = files.empty() ? context.placement.sources() : files[0].header.sources;
-    survey.grown_sources = all_reduce(context.communicator, Channel::main, {own}, Reduction::max)[0];
+    survey.grown_sources = all_reduce(context.communicator, context.channel, {own}, Reduction::max)[0];
   }
   survey.at_hand = survey.is_safe = survey.is_twice_and_apart = survey.has_all_copies = true;
   survey.can_come_home = std::ranges::count(holdings, 0U, &Holding::supplier) > 0;
@@ -189,8 +189,8 @@ PartSurvey sum_up(const Context& context, std::span<Holding> holdings, std::span
                                                            !holding.sites.contains(context.sites.of(part))));
   }
   if (std::ranges::max(holdings, {}, &Holding::links).links > 0) {
-    survey.chain = Chain::from_bytes(
-        any_of_all(context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes()));
+    survey.chain = Chain::from_bytes(any_of_all(
+        context.communicator, files.empty() ? Bytes() : files[0].chain.to_bytes(), context.channel));
   }
   survey.in_place = survey.at_hand && (context.sites.count() == 1 || survey.has_all_copies);
   for (const PartFile& file : files) {
@@ -298,7 +298,7 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
   sort_newest_first(ids);
   if (context.leads() && kind == StateKind::checkpoint)
     context.disk.sync_folder(checkpoints_in(context.folder));
-  return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
+  return reduce_lists(context.communicator, context.channel, ids, [](auto& total, const auto& other) {
     total.insert(total.end(), other.begin(), other.end());
     sort_newest_first(total);
   });
@@ -313,7 +313,7 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   if (!survey.missing.empty()) return survey;
   const std::size_t before = files.size();
   keep_passing(files, observer, [&](const PartFile& file) { return verify(context, file); });
-  if (holds_anywhere(context.communicator, Channel::main, files.size() < before))
+  if (holds_anywhere(context.communicator, context.channel, files.size() < before))
     survey = tally(context, state, files).front();
   return survey;
 }

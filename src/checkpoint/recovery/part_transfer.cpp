@@ -196,7 +196,7 @@ void vacate(const Context& context, const Link& link, const Places& former, cons
       discard(context.disk, folder);  // if it is empty
     }
   }
-  context.communicator.barrier(Channel::main);  // the next link needs that room
+  context.communicator.barrier(context.channel);  // the next link needs that room
 }
 
 }  // namespace spikemux::checkpoint

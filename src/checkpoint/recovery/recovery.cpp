@@ -10,6 +10,7 @@
 #include "checkpoint/epoch/mark.hpp"
 #include "checkpoint/epoch/one_model.hpp"
 #include "checkpoint/moving/live_move.hpp"
+#include "checkpoint/record/reading_back.hpp"
 #include "checkpoint/record/restoring.hpp"
 #include "checkpoint/recovery/chain_mending.hpp"
 #include "checkpoint/recovery/chain_spreading.hpp"
@@ -17,6 +18,7 @@
 #include "checkpoint/recovery/clean_up.hpp"
 #include "checkpoint/recovery/failed_reads.hpp"
 #include "checkpoint/recovery/fallback_mending.hpp"
+#include "checkpoint/recovery/going_ahead.hpp"
 #include "checkpoint/recovery/kept_mending.hpp"
 #include "checkpoint/recovery/leavers.hpp"
 #include "checkpoint/recovery/missing_copies.hpp"
@@ -27,7 +29,6 @@
 #include "checkpoint/saving/commit.hpp"
 #include "checkpoint/saving/form_choice.hpp"
 #include "checkpoint/witness/run_witness.hpp"
-#include "exchange/group/member.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -247,15 +248,15 @@ struct FoundStart {
   MendedChain chain;  ///< The start's.
 };
 
-/// Collective. Nothing is written meanwhile, so the disks go through the same states as if all had waited.
-void go_ahead_of(SideJobs& jobs, const Context& context, const RecoveryOptions& options,
-                 const GoAhead& go_ahead) {
-  const std::optional<Duration> patience = options.checkpoints.longest_wait_for_copies;
-  // A peer that simulates could shut out the task that sends.
-  if (!patience || context.communicator.impl().member.can_be_shut_out()) return;
-  if (!holds_anywhere(context.communicator, Channel::main, !jobs.end_within(*patience))) return;
-  jobs.pace().yield_to_spikes();
-  go_ahead([&] { return jobs.have_ended(); });
+/// What the survey has put off. It throws the Damage of all files, so that the next epoch mends them at once.
+void read_stripes(const Context& context, std::span<const SegmentFile> files, SideJobs& jobs) {
+  const auto read_all = [&] {
+    for_each_file(context, files.size(), [&](std::size_t nth) {
+      jobs.rethrow_error();
+      read_back_and_sync(context, files[nth]);
+    });
+  };
+  naming_further_damage(context, read_all, [&] { return std::vector(files.begin(), files.end()); });
 }
 
 FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOptions& options,
@@ -330,13 +331,14 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
     }
   };
   const Chain chain = start.checkpoint ? start.checkpoint->chain : Chain();
-  const bool simulates_freely =
-      !chain.empty() && !summary && !options.taken_back && start.step < options.last_step;
   const std::span found_links = std::span(choice.replay.links).first(chain.links.size());
   SideJobs jobs(context);
+  if (std::vector<SegmentFile> files = record.own().put_off_files(); !files.empty())
+    jobs.spawn([&, files = std::move(files)] { read_stripes(context, files, jobs); });
   MendedChain mended = mend_chain(context, jobs, chain, with_checks_unless(is_live, found_links),
                                   former_sites, restore_state, [&] {
-                                    if (simulates_freely) go_ahead_of(jobs, context, options, go_ahead);
+                                    if (may_go_ahead(context, start, options))
+                                      go_ahead_of(jobs, context, options, go_ahead);
                                   });
   return {std::move(first), std::move(mended)};
 }

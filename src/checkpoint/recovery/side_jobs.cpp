@@ -33,11 +33,6 @@ void SideJobs::run(const std::function<void()>& job) {
   spread_failure(context_.communicator, error);
 }
 
-void SideJobs::finish() {
-  tasks_.clear();
-  rethrow_error();
-}
-
 void SideJobs::rethrow_error() {
   if (const std::lock_guard lock(mutex_); first_error_) std::rethrow_exception(first_error_);
 }

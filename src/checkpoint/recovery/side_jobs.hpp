@@ -1,5 +1,4 @@
 // The reading and copying that go on beside a recovery's replay, and then beside the first intervals.
-// journal/simulating-before-the-copies.md has the reasons.
 #pragma once
 
 #include <atomic>
@@ -15,12 +14,12 @@ class SideJobs {
  public:
   explicit SideJobs(const Context& context) : context_(context) {}
 
-  /// Runs it in a task. What it uses must live until finish().
+  /// Runs it in a task. What it uses must live until join().
   void spawn(std::function<void()> job);
   /// Runs it at once, unless a job has failed. Throws nothing.
   void attempt(const std::function<void()>& job);
-  /// Waits for all tasks, and throws the first error.
-  void finish();
+  /// Waits for all tasks.
+  void join() { tasks_.clear(); }
 
   /// From any task.
   void rethrow_error();

@@ -307,9 +307,9 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   steps_ += interval.last - interval.first + 1;
   step_ = interval.last;
   const bool was_live = std::exchange(arriving_, {}) != nullptr;
-  const Ballot tally = next_ || is_moving_ ? advance_beside_move(interval, ballot, record)
+  const Ballot tally = next_ || is_moving_              ? advance_beside_move(interval, ballot, record)
                        : judge_ && !monitor_.is_ahead() ? advance_and_judge(interval, ballot, record)
-                                           : engine_->advance(interval, ballot, record);
+                                                        : engine_->advance(interval, ballot, record);
   if (from_start_) from_start_->add(replayer()->fired());
   if (move_times_.stands()) end_move(was_live);
   if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
