@@ -1,11 +1,11 @@
-# Bug 2752: resume refuses a machine that missed a script's short job
+# Bug 2752: resume refused a machine that had missed a script's short job
 
 **Found** by a model that tested scripts that go on, and had not written them.
 
-**How it shows.** Job 1 of a script ends between two calls. Job 2 lacks a machine, and is killed before it saves any further. `resume` on all machines then says that the first one's `changes.log` differs, and advises to remove it, although it is the newer one.
+**How it showed.** Job 1 of a script ended between two calls. Job 2 lacked a machine, and was killed before it saved any further. `resume` on all machines then said that the first one's `changes.log` differed, and advised to remove it, although it was the newer one.
 
-**Cause.** The start compares the machines' logs before they are settled, and takes the old one's release for the run's.
+**Cause.** Only a later saved step showed that a script had taken its end back. Without one, the start took the old machine's release for the run's.
 
-**What was tried.** A wider rule in `LogCopies::settle` changed nothing, since the refusal comes before it. The script itself does go on.
+**Fix.** A later epoch shows it too, if that machine's log has simulated further. Both the launchers' comparison and `LogCopies::settle` needed that rule; a first attempt with only the second had changed nothing.
 
-**Test.** An expected failure in `tests/python/test_nest_missed_jobs.py`: `a_resume_takes_a_machine_that_has_missed_such_a_job`.
+**Test.** `tests/python/test_nest_missed_jobs.py`: `a_resume_takes_a_machine_that_has_missed_such_a_job`.

@@ -84,16 +84,19 @@ def test_the_first_machine_has_missed_a_job_that_saved_no_further(tmp_path):
     assert_goes_on(ALL, LOOP, tmp_path)
 
 
-@open_bug(2752, "resume takes the log that a later job has cut for a foreign one")
-def test_a_resume_takes_a_machine_that_has_missed_such_a_job(tmp_path):
-    job_on(ALL, LOOP, tmp_path, ended_in(3))
-    job_on((0, 2), LOOP, tmp_path, killed_in(5))
-    with Machines(tmp_path, LOOP, 3, late=ALL) as machines, ThreadPoolExecutor(3) as pool:
-        words = ("--hosts", ",".join(machines.hosts), "--secret-file", machines.secret, "--duration", "220")
+@pytest.mark.parametrize("order", [ALL, (1, 2, 0)], ids=["second", "first"])
+@pytest.mark.parametrize("call_ms", [10.0, 10.3])
+def test_a_resume_takes_a_machine_that_has_missed_such_a_job(call_ms, order, tmp_path):
+    text = LOOP.replace("Simulate(10.0)", f"Simulate({call_ms})")
+    job_on(ALL, text, tmp_path, ended_in(3))
+    job_on((0, 2), text, tmp_path, killed_in(5))
+    with Machines(tmp_path, text, 3, late=ALL, order=order) as machines, ThreadPoolExecutor(3) as pool:
+        words = ("--hosts", ",".join(machines.hosts), "--secret-file", machines.secret)
+        words += ("--duration", f"{22 * call_ms:.1f}")
         runs = [own / "kept/run-1" for own in machines.folders]
         ends = list(pool.map(lambda at: attempt("resume", runs[at], *words, "--host-index", str(at)), ALL))
-    demand("differs from the log" not in ends[0].stderr, ends[0].stderr)
-    undisturbed(LOOP, tmp_path)
+    assert [each.returncode for each in ends] == [0] * 3, ends[0].stderr
+    undisturbed(text, tmp_path)
     assert_equal_runs(runs[0].parent, tmp_path / "good/kept")
 
 

@@ -66,7 +66,8 @@ sim::FoundLog LogCopies::settle(const Job& job, std::uint64_t launch, bool scrip
   const bool has_missed_epoch = stored.epoch < most[2];
   const bool is_whole = own.end.entries > 0 && own.end.goal.passed >= own_reach;
   const bool newest_rules = script_returns && highest(!has_missed_epoch && is_whole ? 1 : 0) != 0;
-  if (has_missed_epoch && own_reach <= last && (newest_rules || last < std::min(most[0], most[1])))
+  const std::uint64_t gone_on_to = std::max(highest(has_missed_epoch ? 0 : last), std::min(most[0], most[1]));
+  if (has_missed_epoch && own_reach <= last && (newest_rules || last < gone_on_to))
     own.end = after_simulate_to(newest_rules ? own_reach : last, own, sealed, on_loss);
   if (own.end.bytes < found_bytes) seal_.remove();
   const std::uint64_t longest = highest(own.end.bytes);

@@ -8,6 +8,7 @@
 
 #include "launch/folder/files/model_copy.hpp"
 #include "simulator/changes/change_log.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -52,7 +53,7 @@ Course Course::of(const Path& folder, const std::optional<Manifest>& manifest, S
   return {folder,      copy / sim::change_log_name,
           reached,     {end.entries - (is_released ? 1 : 0), end.last_step},
           is_released, manifest ? manifest->script_end : std::nullopt,
-          failure};
+          failure,     is_there(copy) ? stored_steps(*make_system_disk(), folder).epoch : 0};
 }
 
 void Course::put(ByteWriter& writer) const {
@@ -66,6 +67,7 @@ void Course::put(ByteWriter& writer) const {
   writer.varint(is_released ? 1 : 0);
   writer.varint(stored ? 1 : 0);
   writer.array(failure);
+  writer.put(epoch);
 }
 
 Course Course::get(ByteReader& reader) {
@@ -74,6 +76,7 @@ Course Course::get(ByteReader& reader) {
   course.is_released = reader.varint() != 0;
   if (reader.varint() != 0) course.stored = stored;
   course.failure = reader.text();
+  course.epoch = reader.get<Epoch>();
   return course;
 }
 

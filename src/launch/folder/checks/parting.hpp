@@ -20,6 +20,7 @@ struct Course {
   bool is_released = false;
   std::optional<ScriptEnd> stored = {};  ///< In run.json, which tells it if the log is gone.
   std::string failure = {};              ///< Of a read, so the log may be longer than `logged`.
+  Epoch epoch = 0;                       ///< The last in which it has taken part.
 
   /// `manifest` may be missing or damaged. Unless `others_have_copies`, a log that cannot be read is a
   /// DiskError.
@@ -28,11 +29,11 @@ struct Course {
   ScriptEnd end() const { return is_released ? logged : stored.value_or(logged); }
   /// Whether it has saved a step that depends on where the script has ended.
   bool is_bound() const { return (is_released || stored) && reached > 0 && reached >= end().step; }
-  /// Whether the script has taken this end back in a later job, and has saved later steps in `other`. Whoever
+  /// Whether the script has taken this end back in a later job, and has simulated further in `other`. Whoever
   /// then reads both logs checks the rest.
   bool is_outdated_by(const Course& other) const {
-    return is_released && stored != logged && reached <= logged.step &&
-           logged.step < std::min(other.logged.step, other.reached);
+    return is_released && stored != logged && reached <= logged.step && logged.step < other.logged.step &&
+           (logged.step < other.reached || epoch < other.epoch);
   }
 
   void put(ByteWriter& writer) const;
