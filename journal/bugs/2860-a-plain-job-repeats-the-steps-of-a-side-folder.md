@@ -1,12 +1,13 @@
-# Bug 2860: a plain later job repeats the steps that a side folder has saved
+# Bug 2860: a plain later job repeated the steps that a side folder had saved
 
-**Open.** **Found** by a model that had not written the code, when it gave a test back the strictness that it had in 0.10.0.
+**Found** by a model that had not written the code, when it gave a test back the strictness that it had in 0.10.0.
 
-**How it shows.** A script with `--out` catches a Ctrl-C that comes just after the program has answered a `Simulate`. It reads `V_m`, and simulates on to step 1818, in `run-1.2`.
-A later job without the Ctrl-C prints the right results, but goes on in `run-1` from step 600, and so computes the saved steps again. No result changes, and no folder is lost.
+**How it showed.** A script with `--out` caught a Ctrl-C that came just after the program had answered a `Simulate`. It read `V_m`, and simulated on to step 1818, in `run-1.2`.
+A later job without the Ctrl-C printed the right results, but went on in `run-1` from step 600, and so computed the saved steps again.
 
-**Cause.** The read differs from the undone request, so the script starts anew in a side folder. [Only a job that takes the same detour](../scripts-after-any-fault.md) looks there.
+**Cause.** The read differs from the undone request, so the script starts anew in a side folder. [Only a job that took the same detour](../scripts-after-any-fault.md) looked there.
 
-**Fix.** None has been tried. A job that has used up the answers of `run-N` could ask whether a side folder's answers fit and reach further.
+**Fix.** A job that has used up the answers of its folder visits each further one before it starts a program. It stays if that folder answers all its requests, and reaches a later step. Otherwise it comes home, and asks the questions of the visit again, so that its own folder stores them.
+A visit changes nothing in the folder, and costs the reading of both folders' answers.
 
-**Test.** `tests/python/test_nest_going_on.py`: one case of `a_plain_job_goes_on_from_what_was_simulated_after_a_ctrl_c` is a strict expected failure. The cases without the read, and with the Ctrl-C before the request, pass.
+**Test.** `tests/python/test_nest_going_on.py`: `a_plain_job_goes_on_from_what_was_simulated_after_a_ctrl_c` and `a_plain_job_comes_home_from_a_detour_with_other_changes`.

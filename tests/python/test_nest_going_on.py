@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 import spikemux
-from known_bugs import demand, open_bug
 from script_machines import NETWORK, SERVED, Machines, alone
 from test_nest_scripts import run_text
 
@@ -380,9 +379,7 @@ def simulating_on(read, is_answered=True):
     [
         ("neurons.V_m", False),
         ("pass", True),
-        pytest.param(
-            "neurons.V_m", True, marks=open_bug(2860, "it repeats the steps that run-1.2 has saved")
-        ),
+        ("neurons.V_m", True),
     ],
 )
 def test_a_plain_job_goes_on_from_what_was_simulated_after_a_ctrl_c(read, is_answered, tmp_path, monkeypatch):
@@ -394,7 +391,23 @@ def test_a_plain_job_goes_on_from_what_was_simulated_after_a_ctrl_c(read, is_ans
     assert (last.returncode, last.stdout) == expected
     reports = [json.loads(file.read_text()) for file in tmp_path.glob("kept/run-1*/report.json")]
     furthest = max(reports, key=lambda report: report["last_step"])
-    demand(furthest["first_step"] > 1500, [(each["first_step"], each["last_step"]) for each in reports])
+    assert furthest["first_step"] > 1500, [(each["first_step"], each["last_step"]) for each in reports]
+
+
+def test_a_plain_job_comes_home_from_a_detour_with_other_changes(tmp_path, monkeypatch):
+    """run-1.2 answers it for a while, and run-1 must then store those answers too."""
+    text = simulating_on("neurons.V_m").replace(
+        "        trial()\n    sys.exit(1)", "        trial(30.3 if turn < 4 else 9.0)\n    sys.exit(1)"
+    )
+    monkeypatch.setenv("ENDS", "")
+    expected = alone(text, tmp_path)
+    assert start(tmp_path, monkeypatch, "1", text=text).returncode == 1
+    detour = contents(tmp_path / "kept/run-1.2")
+    for ends in "6 exit", "", "":
+        last = start(tmp_path, monkeypatch, ends, text=text)
+        assert last.returncode == 0 and expected[1].startswith(last.stdout), last.stderr
+    assert last.stdout == expected[1] and contents(tmp_path / "kept/run-1.2") == detour
+    assert sorted(each.name for each in (tmp_path / "kept").iterdir()) == ["run-1", "run-1.2", "run-2"]
 
 
 @pytest.mark.parametrize("read, name", [("pass", "run-1"), ("neurons[:7].V_m", "run-1.2")])

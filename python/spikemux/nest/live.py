@@ -43,6 +43,7 @@ from .recollection import AnswersEnded, OtherScript, Recollection, UnusableRun
 from .scratch import Scratch
 from .server import Command, Server
 from .settings import Settings
+from .side_folders import SideFolders
 from .stimuli import with_stimulus_tables
 from .transcript import Transcript
 from .windows import MOST_STEPS
@@ -91,7 +92,8 @@ class LiveRun:
         self._folder = Path()
         self.is_kept = False
         self._number = 0  # Of its trial, once that has been started.
-        self._side = 1  # Which of that trial's folders it has.
+        self._sides = SideFolders()  # Of that trial.
+        self._is_ending = False
         self._has_undone_call = False  # So that folder may be ahead of the script, with that call's changes.
         self._is_spoilt = False  # That folder lacks changes or answers before its saved step.
         self._keeps_questions = False  # On the way to the next folder.
@@ -272,6 +274,7 @@ class LiveRun:
             self._dismiss()
 
     def _end_kept_run(self) -> None:
+        self._is_ending = True
         try:
             with ExitStack() as pending:
                 self._edit(*self._script.present_model(pending), [], is_whole=True)
@@ -297,7 +300,7 @@ class LiveRun:
                 server.require_whole_log()
                 server.finish()
             except InputError as refusal:
-                if not is_whole:
+                if not is_whole or self._sides.is_visiting:
                     raise
                 say(f"{self._folder} has its results, but these machines cannot renew its copies: {refusal}")
             except RunStopped:  # It may have been killed with only its exit left to do.
@@ -325,16 +328,27 @@ class LiveRun:
 
     def _may_step_aside_for(self, error: BaseException) -> bool:
         """A folder beside the trial's may be that of another start's detour, or of its start anew."""
-        if self._is_spoilt and (self._folder.with_name(self._name(self._side + 1)) / "run.json").exists():
+        if self._is_spoilt and self._has_run_in(self._sides.side + 1):
             return True
         is_new = isinstance(error, OtherScript) and error is not self._options.earlier_start.refusal
-        return is_new and (self._has_undone_call or self._side > 1)
+        return is_new and (self._has_undone_call or self._sides.side > 1)
 
     def _step_aside(self, replaces_folder: bool = False) -> None:
         """If so, a later job can have its answers only from the new one, which must get all questions."""
         self._dismiss()
         self._keeps_questions = replaces_folder
-        self._side, self._has_undone_call, self._has_simulated = self._side + 1, False, False
+        self._sides.step_aside()
+        self._has_undone_call = self._has_simulated = False
+
+    def _has_run_in(self, side: int) -> bool:
+        return (self._folder.with_name(self._name(side)) / "run.json").exists()
+
+    def _look_aside(self, step: int) -> None:
+        """Before the program goes on after the folder's answers, which end at that step."""
+        may_look = not (self._is_ending or self._is_spoilt) and self._options.earlier_start.is_ours()
+        self._sides.on_last_answer(
+            0 if self._is_spoilt else step, lambda side: may_look and self._has_run_in(side)
+        )
 
     def _retrying(self, action: Callable[[], Result]) -> Result:
         failures: list[int] = []  # Each as the number of its run's machines.
@@ -357,7 +371,12 @@ class LiveRun:
 
     def _gets_past_refusal(self, error: InputError, is_programs: bool, follows_fault: bool) -> bool:
         """For a start that is refused."""
-        if self._may_step_aside_for(error):
+        if self._sides.is_visiting and isinstance(error, UnusableRun):
+            self._dismiss()
+            self._keeps_questions = self._sides.move_on()
+            if self._keeps_questions and self._transcript:  # Home must store those of the visit too.
+                self._transcript.recall_questions()
+        elif self._may_step_aside_for(error):
             self._step_aside(replaces_folder=self._is_spoilt)
         elif not (follows_fault and self._has_simulated):
             if isinstance(error, UnusableRun):  # No further run may begin if the script catches it.
@@ -437,10 +456,10 @@ class LiveRun:
         model.document["listed_draws"] = self._listed_draws
         self._model_file: Path = ModelFiles(nodes).save_temporary(model, scratch.path)
         if not (self._number or is_child):
-            self._number, self._side = self._options.next_run_number(), 1
+            self._number, self._sides = self._options.next_run_number(), SideFolders()
             self._has_undone_call = self._has_simulated = False
         kept = None if is_child else self._options.out
-        name, self._is_spoilt = self._name(self._side), False
+        name, self._is_spoilt = self._name(self._sides.side), False
         before, self._folder = self._folder, kept / name if kept else scratch.path / "run-1"
         if self._transcript and self._folder != before and not self._keeps_questions:
             self._transcript.drop_questions()
@@ -452,7 +471,7 @@ class LiveRun:
         self._is_spoilt = bool(earlier and earlier.lack)
         last_spikes = LastSpikes(nodes.neurons, self._settings.file_ms(1))
         with uninterrupted():
-            self._server = Server(self._command, last_spikes, earlier)
+            self._server = Server(self._command, last_spikes, earlier, self._look_aside)
             self._at_exit = Finalize(None, self.close, exitpriority=0)
         if earlier and earlier.lack and not self._options.crew:
             raise UnusableRun(earlier.lack)

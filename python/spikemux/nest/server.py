@@ -44,8 +44,13 @@ class Server:
         command: Callable[[Table], AbstractContextManager[Command]],
         last_spikes: LastSpikes,
         earlier: Recollection | None,
+        when_used_up: Callable[[int], None],
     ) -> None:
-        """`command` gets the options that say how far the script has come with the `earlier` answers."""
+        """`command` gets the options that say how far the script has come with the `earlier` answers.
+
+        Before that, `when_used_up` gets their last step. If it raises, the server is of no use.
+        """
+        self._when_used_up = when_used_up
         self.step = 0  # Up to which its events have come.
         self.last_spikes = last_spikes  # Up to that step.
         self.earlier = earlier  # Until they run out.
@@ -83,6 +88,7 @@ class Server:
     def start(self) -> None:
         place = {}
         if earlier := self.earlier:
+            self._when_used_up(self.step)
             place = {"script_entries": self._entries, "script_step": self.step}
             place |= {"asked_entries": earlier.asked_entries, "script_run": earlier.run_id}
             self.earlier = None

@@ -38,7 +38,7 @@ class Transcript:
 
     def __init__(self) -> None:
         self._size = 0
-        self._questions_from = 0
+        self._questions_from = self._earlier_questions_from = 0
         self._file, self._owner = -1, 0  # The first addition makes the file.
 
     @contextmanager
@@ -59,7 +59,11 @@ class Transcript:
 
     def drop_questions(self) -> None:
         """Those so far belong to another folder."""
-        self._questions_from = self._size
+        self._earlier_questions_from, self._questions_from = self._questions_from, self._size
+
+    def recall_questions(self) -> None:
+        """On the way back to that folder."""
+        self._questions_from = self._earlier_questions_from
 
     def __iter__(self) -> Iterator[Request]:
         if self._size == 0:
