@@ -114,6 +114,34 @@ TEST(Blocks, EqualTheReferenceOnEveryWayToTheSums) {
   }
 }
 
+/// Held workers make processes late, so the others read parts and add up their next input meanwhile.
+TEST(Blocks, EqualTheReferenceWhereAProcessWorksAheadOfTheLastFrame) {
+  const std::vector<Cortex> cortices = {
+      {.indegree = 600, .weight = "0.1", .distant_type = "tsodyks2_synapse", .bursts = true},
+      {.indegree = 400,
+       .weight = R"({ distribution = "lognormal", mean = -6.0, std = 4.0, max = 50.0 })",
+       .distant_type = "stdp_pl_synapse_hom"}};
+  for (const Cortex& cortex : cortices) {
+    const Model model = cortex.model();
+    Trial trial(model, false);
+    for (Step stop = 0; const double shortest_part_due : {0.0, 1e9, 0.0}) {
+      stop = std::min(stop + 157, model.last_step);
+      trial.run_to(stop, {.processes = 5,
+                          .threads = 2,
+                          .workers = 2,
+                          .delivery = {.ring_bytes = 0,
+                                       .block_neurons = 60,
+                                       .piece_deliveries = 10,
+                                       .shortest_part_due = shortest_part_due,
+                                       .deliveries_to_add_ahead = 0},
+                          .saves_at = stop - 50,
+                          .apart = true,
+                          .holds_workers = true});
+    }
+    EXPECT_EQ(trial.outcome, reference_outcome(model, false)) << cortex.weight;
+  }
+}
+
 TEST(Blocks, PoolTheShortRowsThatSeveralOfThemHave) {
   const Model model = Cortex{.areas = 8, .size = 125'000, .indegree = 4000}.model();
   const RowTypes row_types(model, {}, false, Placement::blocks(model.neurons(), 500, 500), 4);

@@ -119,7 +119,8 @@ class Generator {
                                          : one_of<std::uint32_t>({0, 1, 1, 2, 13, 64, 150}),
              .piece_deliveries = one_of({0.1, 4096.0}),
              .shortest_part_due = one_of({0.0, 12.0}),
-             .own_row_ns = layouts_++ % 2 == 0 ? 1e30 : 0},
+             .own_row_ns = layouts_++ % 2 == 0 ? 1e30 : 0,
+             .deliveries_to_add_ahead = layouts_ % 3 == 0 ? 1e9 : 0},
             static_cast<Step>(between(0, 600)),
             between(0, 2) > 0};
   }

@@ -35,6 +35,9 @@ struct DeliveryLimits {
   double shortest_part_due = 28;
   /// What it costs a block to find and fetch a short row. The more, the more feeds go to the pool.
   double own_row_ns = 12;
+  /// While it waits for frames, a process adds up its blocks' next input if a sum usually gets so many
+  /// deliveries. Those sums then go through memory.
+  double deliveries_to_add_ahead = 1.5;
 
   /// The rings of a worker's blocks may take so much. Beyond that, rows that are read as they fall due are
   /// faster.

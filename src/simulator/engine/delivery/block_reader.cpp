@@ -24,6 +24,10 @@ BlockReader::BlockReader(Network& network, const DeliveryLimits& limits)
       workers_(network.share().workers()),
       pieces_(network.share().workers()),
       late_claims_(network.share().workers(), true),
+      tile_claims_(network.share().workers(), true),
+      tiles_to_add_ahead_(network.geometry().adds_ahead(static_cast<double>(network.synapses()), limits)
+                              ? network.geometry().first_tile(1)
+                              : 0),
       traces_(network) {
   const auto give = [&](std::size_t worker, const Piece& piece) {
     (piece.is_late ? pieces_[worker].late : pieces_[worker].early).push_back(piece);
@@ -55,6 +59,7 @@ void BlockReader::offer(Worker worker) {
   for (std::atomic<std::uint8_t>& parts : own.claimed_parts) parts.store(0, std::memory_order_relaxed);
   for (Claims& pass : passes_) pass.offer(worker, own.early.size());
   late_claims_.offer(worker, own.late.size());
+  tile_claims_.offer(worker, tiles_to_add_ahead_);
 }
 
 std::vector<BlockReader::Piece> BlockReader::cut(std::uint32_t block, double work_per_piece) const {
@@ -101,7 +106,8 @@ Duration BlockReader::read(Worker worker, Deliverer& reader) {
     std::optional<PulledSpikes> part = exchange.try_pull(worker);
     // Early pieces come last, since more spikes may have come by then.
     while (!part && (read_late_piece(worker, true, reader) || reader.work_ahead() ||
-                     read_late_piece(worker, false, reader) || read_early_pieces(worker, reader)))
+                     read_late_piece(worker, false, reader) || read_early_pieces(worker, reader) ||
+                     add_next_input(worker, reader)))
       part = exchange.try_pull(worker);
     if (!part) part = exchange.pull(worker);
     add_part(worker, *part);
@@ -163,6 +169,13 @@ bool BlockReader::read_early_pieces(Worker worker, Deliverer& reader) {
   unsigned pieces = 0;
   while (pieces < early_pieces_between_polls && read_early_piece(worker, false, reader)) ++pieces;
   return pieces > 0;
+}
+
+bool BlockReader::add_next_input(Worker worker, Deliverer& reader) {
+  if (workers_[worker].latest.empty()) return false;  // Until a part comes, others may still be updating.
+  const std::optional<Claims::Claim> claim = tile_claims_.claim(worker);
+  if (claim) reader.add_next_input(network_.geometry().first_tile(claim->owner) + claim->piece);
+  return claim.has_value();
 }
 
 void BlockReader::read_piece(Worker worker, const Piece& piece, std::span<const NumberedSpikes> parts,

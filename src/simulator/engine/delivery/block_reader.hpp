@@ -6,7 +6,8 @@
 //
 // While a process waits for its last frames, it reads the early pieces for the *parts* of the spikes that
 // have come. Each new part begins a new pass over the pieces, and whoever claims one reads all parts that it
-// still lacks. So a process that never waits makes one pass. See journal/parts-of-pulled-spikes.md.
+// still lacks. So a process that never waits makes one pass. With time left, it adds up the input of its next
+// update. See journal/parts-of-pulled-spikes.md.
 #pragma once
 
 #include "simulator/engine/delivery/deliverer.hpp"
@@ -63,6 +64,8 @@ class BlockReader {
   bool read_late_piece(Worker worker, bool only_own, Deliverer& reader);
   /// For about as long as one piece takes with all spikes. False if there was nothing to read.
   bool read_early_pieces(Worker worker, Deliverer& reader);
+  /// Of one tile. False if none is left.
+  bool add_next_input(Worker worker, Deliverer& reader);
   void read_piece(Worker worker, const Piece& piece, std::span<const NumberedSpikes> parts,
                   Deliverer& reader);
 
@@ -71,6 +74,8 @@ class BlockReader {
   std::vector<Pieces> pieces_;
   std::vector<Claims> passes_;  // over the early pieces, by the last part that each reads
   Claims late_claims_;
+  Claims tile_claims_;
+  std::uint32_t tiles_to_add_ahead_;  // of each worker
   PulledTraces traces_;
 };
 

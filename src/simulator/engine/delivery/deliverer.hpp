@@ -19,6 +19,7 @@ class Deliverer final : public RowReader {
                 Step longest_delay = max_step);
   /// See PendingInput::keep_rows.
   bool keep_rows(SynapseType type, Interval delays, std::span<const RowSpike> rows);
+  void add_next_input(std::uint32_t tile) { input_.add_next_input(worker_, tile); }
   /// After an exchange's last rows.
   void finish() { transmitter_.finish(); }
   void check_weights() const { transmitter_.check_weights(); }

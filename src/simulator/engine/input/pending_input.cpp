@@ -86,6 +86,11 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
 
+double PendingInput::predict_next_input_bytes(const InputGeometry& geometry, const InputGrid& grid) {
+  const bool are_counted = grid.has_tiny_planes() || geometry.cuts_windows();
+  return are_counted ? 0 : static_cast<double>(geometry.used_tiles * bytes_with_gap(geometry, grid));
+}
+
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers,
                            double synapses)
     : geometry_(geometry),
@@ -217,6 +222,17 @@ void PendingInput::fill_rings(Worker worker) {
         false, *ring, [&](auto use) { queues_.drain_full(worker, geometry_.queue_of(next, tile), use); },
         window_in_ring(next));
   }
+}
+
+void PendingInput::add_next_input(Worker worker, std::uint32_t tile) {
+  const Interval steps = geometry_.part_of_window(now(worker) + 1, now(worker) + geometry_.min_delay);
+  const std::uint32_t queue = geometry_.queue_of(steps.first, tile);
+  const std::lock_guard lock(tiles_[tile].mutex);
+  std::vector<KeptRows>& kept = tiles_[tile].kept;
+  if (kept.empty() && queues_.full_bytes(queue) == 0) return;
+  SumBlock& block = block_of(worker, queue);
+  add_queued(false, block, [&](auto use) { queues_.drain_full(worker, queue, use); });
+  for (KeptRows& rows : kept) rows.add_due(geometry_, grid_, steps, block);
 }
 
 void PendingInput::move_to_ring(Worker worker, std::uint32_t tile, Step step) {

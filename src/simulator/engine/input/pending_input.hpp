@@ -35,6 +35,9 @@ class PendingInput {
   static double predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
                               double synapses, double queued);
 
+  /// What add_next_input() may take beyond that.
+  static double predict_next_input_bytes(const InputGeometry& geometry, const InputGrid& grid);
+
   /// `synapses` are the process's.
   PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers, double synapses);
 
@@ -77,6 +80,8 @@ class PendingInput {
   void add_ahead(Worker worker);
   /// The same for its tiles that have rings.
   void fill_rings(Worker worker);
+  /// Once all workers have updated: adds what a tile without a ring has so far for the next update.
+  void add_next_input(Worker worker, std::uint32_t tile);
 
   /// Once an interval, before the worker's first take().
   void begin_taking(Worker worker) {

@@ -34,6 +34,9 @@ class PortInputs {
   void fill_rings(Worker worker) {
     for (const auto& input : inputs_) input->fill_rings(worker);
   }
+  void add_next_input(Worker worker, std::uint32_t tile) {
+    for (const auto& input : inputs_) input->add_next_input(worker, tile);
+  }
   void begin_taking(Worker worker) {
     for (const auto& input : inputs_) input->begin_taking(worker);
   }

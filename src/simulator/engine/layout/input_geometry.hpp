@@ -91,6 +91,11 @@ struct InputGeometry {
   bool fits_ring(Step longest_delay) const { return std::min(longest_delay, max_delay) <= ring_steps; }
   /// For a placement with blocks: see KeptRows.
   bool may_keep_rows() const { return ring_steps == 0 && tile_bits == target_bits; }
+  /// The same, for a process with so many synapses: see PendingInput::add_next_input().
+  bool adds_ahead(double synapses, const DeliveryLimits& limits) const {
+    return ring_steps == 0 && usual_activity * synapses * window_steps >=
+                                  limits.deliveries_to_add_ahead * used_tiles * block_cells();
+  }
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   unsigned position_bits() const { return tile_bits + std::bit_width(tiles - 1); }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }

@@ -281,6 +281,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
   const double second_input_bytes = census.learning > 0 ? std::max(input_bytes(queued), ring_bytes) : 0;
   double entries = entries_of_all_sources(model, processes, patches, row_types, options);
+  double next_input_bytes = 0;
   if (placement.block_size() > 1) {
     const BlockPlan blocks(model, row_types, process_for(geometry.max_delay), options, placement,
                            fullest.rank);
@@ -292,6 +293,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
     narrow_delays(blocks.all_feeds, bounds);
     geometry.has_pool = blocks.has_pool;
     queued *= blocks.queued_share;
+    if (processes > 1 && geometry.adds_ahead(census.synapses, options.delivery))
+      next_input_bytes = ports.most * PendingInput::predict_next_input_bytes(geometry, grid);
     entries = blocks.heard_sources * processes;
   }
   const StoreBytes stores(model, row_types, grid, geometry, bounds, sizes);
@@ -306,7 +309,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes =
       NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons()), options.threads) +
-      std::max(input_bytes(queued), ring_bytes) +
+      std::max(input_bytes(queued), ring_bytes) + next_input_bytes +
       histories * SpikeHistory::predict_bytes(model, rate_hz * history_s) +
       Normalizing::predict_bytes(model, histories, workers);
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
