@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from known_bugs import demand, open_bug
+import spikemux
 from later_jobs import PRELUDE, SWEEP, assert_equal_runs, faults, job, undisturbed
 from script_machines import SERVED, Machines
 from spikemux.program import attempt
@@ -122,20 +122,55 @@ def test_the_others_make_up_for_the_first_machines_damaged_manifest(tmp_path):
     assert_goes_on(ALL, LOOP, tmp_path)
 
 
-@open_bug(2745, "only the first machine knows the recorders' files")
-def test_a_new_first_disk_takes_the_recorders_files(tmp_path):
-    text = f"""{PRELUDE}
-nest.data_path = ".."
+WRITING = f"""{PRELUDE}
+nest.data_path = os.path.abspath("..")
 neuron = nest.Create("iaf_psc_exp", params={{"I_e": 900.0}})
-nest.Connect(neuron, nest.Create("spike_recorder", {{"record_to": "ascii"}}))
-nest.Simulate(50.0)
+for turn in range(2):  # The second recorder comes while the machines simulate.
+    nest.Connect(neuron, nest.Create("spike_recorder", {{"record_to": "ascii"}}))
+    with nest.RunManager():
+        nest.Run(50.0)
+    nest.GetNodes({{"model": "spike_recorder"}}).record_to = "memory"
 """
-    assert job_on(ALL, text, tmp_path) == [SERVED] * 3
-    shutil.rmtree(tmp_path / "machine-0/kept")
-    ends = job_on(ALL, text, tmp_path)
-    errors = (tmp_path / "machine-0/errors").read_text()
-    demand("overwrite_files" not in errors, errors)
-    assert ends == [SERVED] * 3
+
+
+def written_in(folder):
+    return {file.name: file.read_text() for file in folder.glob("*.dat")}
+
+
+def test_new_disks_and_another_first_machine_take_the_recorders_files(tmp_path):
+    assert job_on((0, 1), WRITING, tmp_path) == [SERVED] * 2
+    assert len(written := written_in(tmp_path)) == 2
+    for lost, order in (0, (0, 1)), (1, (0, 1)), (0, (1, 0)):
+        shutil.rmtree(tmp_path / f"machine-{lost}/kept")
+        assert job_on(order, WRITING, tmp_path) == [SERVED] * 2 and written_in(tmp_path) == written
+
+
+@pytest.mark.parametrize("is_foreign", [True, False], ids=["foreign", "without its runs"])
+def test_no_machine_vouches_for_another_file(is_foreign, tmp_path):
+    if is_foreign:
+        job_on((0, 1), WRITING.replace("range(2)", "range(1)"), tmp_path)
+        (tmp_path / "spike_recorder-3-0.dat").write_text("1 the user's own")
+    else:
+        job_on((0, 1), WRITING, tmp_path)
+        for run in tmp_path.glob("machine-*/kept/run-1"):
+            shutil.rmtree(run)
+    written = written_in(tmp_path)
+    for _ in range(2):
+        assert job_on((0, 1), WRITING, tmp_path)[0][0] != 0 and written_in(tmp_path) == written
+    assert (tmp_path / "machine-0/errors").read_text().count("overwrite_files is False") == 2
+
+
+@pytest.mark.parametrize("into, other", [(0, 1), (1, 0)])
+def test_gather_takes_a_machine_that_has_missed_a_short_job(into, other, tmp_path):
+    job_on((0, 1), LOOP, tmp_path, ended_in(3))
+    shutil.copytree(tmp_path / "machine-1/kept", tmp_path / "machine-2/kept")
+    shutil.rmtree(tmp_path / "machine-1/kept")
+    job_on((0, 1), LOOP, tmp_path, killed_in(5))
+    runs = [tmp_path / f"machine-{each}/kept/run-1" for each in (0, 2)]
+    spikemux.program.call("gather", runs[into], runs[other])
+    spikemux.program.call("resume", runs[into], "--hosts", "localhost", "--duration", "220")
+    undisturbed(LOOP, tmp_path)
+    assert_equal_runs(runs[into].parent, tmp_path / "good/kept")
 
 
 def test_a_sweep_outlasts_the_loss_of_a_disk_after_each_job(tmp_path):

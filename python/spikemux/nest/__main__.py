@@ -162,6 +162,7 @@ def simulate(command: list[str]) -> None:
         if (options.run_options["host_index"] or "").strip("0"):
             serve_first_machine(options.run_options, options.out, options.progress)
         options.crew = Crew(options.run_options, keeps_runs=options.out is not None)
+        options.earlier_start.crew = options.crew
     run_script(command)
 
 

@@ -16,6 +16,7 @@ from .errors import unsupported
 from .scratch import Scratch
 
 MOST_PACKET_BYTES = 1 << 18
+MOST_FILES_IN_A_PACKET = 8  # The chief reads 64 kB, and a path may have 4 kB.
 
 
 class Crew:
@@ -52,6 +53,16 @@ class Crew:
     def has_all_disks_of(self, folder: Path) -> bool:
         """Of a finished run. It waits for the other machines."""
         return bool(self._ask({"find": list(os.fsencode(folder))})["has_all_disks"])
+
+    def share_files(self, names: list[str], adds: bool) -> list[str]:
+        """Gives those that the other machines know from an earlier job. With `adds`, they note all."""
+        known = []
+        for first in range(0, len(names), MOST_FILES_IN_A_PACKET):
+            some = names[first : first + MOST_FILES_IN_A_PACKET]
+            known += [
+                some[at] for at in self._ask({"files": list(map(json.dumps, some)), "adds": adds})["known"]
+            ]
+        return known
 
     def check_start(self) -> None:
         """Raises if the run waits for a machine that will not come."""

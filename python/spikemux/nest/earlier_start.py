@@ -8,10 +8,12 @@ from multiprocessing.util import Finalize
 from pathlib import Path
 
 from ..interrupts import uninterrupted
+from .crew import Crew
 from .out_lock import OutLock
 from .pending import on_failure
 
 NAMES = "recorders-files"
+COPIED_NAMES = "recorders-files.copy"  # Of a job in which another machine was the first.
 
 
 class EarlierStart:
@@ -19,6 +21,7 @@ class EarlierStart:
 
     def __init__(self, out: Path | None) -> None:
         self.refusal: Exception | None = None  # Once the script cannot have its earlier answers.
+        self.crew: Crew | None = None  # On the first of several machines.
         self._out = out
         self._process = os.getpid()
         self._set_aside: set[Path] = set()
@@ -59,12 +62,21 @@ class EarlierStart:
         """Before a recorder makes them, or a power loss could leave files that bar the script."""
         if not (self._out and self.is_ours()):
             return
-        if new := [name for name in map(str, files) if self._is_new(name)]:
-            _append_for_good(self._out / NAMES, "".join(f"\n{json.dumps(name)}" for name in new))
-            self._made.update(new)
-
-    def _is_new(self, name: str) -> bool:
-        return not (name in self._files or name in self._made or os.path.lexists(name))
+        names = [name for name in map(str, files) if name not in self._made]
+        unknown = [name for name in names if name not in self._files]
+        new = [name for name in unknown if not os.path.lexists(name)]
+        # This machine's disk may be new, and so may another's.
+        found = (
+            self.crew.share_files([name for name in unknown if name not in new], adds=False)
+            if self.crew
+            else []
+        )
+        if new or found:
+            _append_for_good(self._out / NAMES, "".join(f"\n{json.dumps(name)}" for name in new + found))
+        self._files.update(found)
+        if self.crew:
+            self.crew.share_files(new + [name for name in names if name in self._files], adds=True)
+        self._made.update(new)
 
     @cached_property
     def _has_lock(self) -> bool:
@@ -74,12 +86,13 @@ class EarlierStart:
     def _files(self) -> set[str]:
         """Those that earlier starts have made, and this one has not yet replaced."""
         assert self._out is not None
-        names, files = self._out / NAMES, set()
-        for line in names.read_bytes().splitlines() if names.exists() else ():
+        lists, files = [each for name in (NAMES, COPIED_NAMES) if (each := self._out / name).exists()], set()
+        for line in (line for each in lists for line in each.read_bytes().splitlines()):
             with suppress(ValueError):  # A kill may have cut it off.
                 files.add(json.loads(line))
         if not any(self._out.glob("run-*/run.json")) and any(map(_has_events, files)):
-            names.unlink()  # The user has removed the runs, and those files are all that is left of them.
+            for each in lists:  # The user has removed the runs, and those files are all that is left of them.
+                each.unlink(missing_ok=True)
             return set()
         return files
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/descriptor.hpp"
 #include "launch/agreement/eviction.hpp"
@@ -132,6 +133,7 @@ class Chief {
   Packet answer_to(const Packet& question) try {
     if (question.contains("begin"))
       return begin_run(question["begin"], question["run"], path_in(question["model"]));
+    if (question.contains("files")) return share_files(question["files"], question["adds"]);
     if (question.contains("find")) return find_run(path_in(question["find"]));
     if (question.contains("dismiss")) return dismiss_run(path_in(question["dismiss"]));
     check_start();
@@ -164,6 +166,18 @@ class Chief {
     const MachineSet holders =
         others([&](const Member& each) { return each.report.held.epoch == own.epoch; });
     return {{"has_all_disks", 1 + holders.size() >= own.disks}};
+  }
+
+  /// Gives the positions of those `lines` that any member has from an earlier job. See RecordersFiles.
+  Packet share_files(const std::vector<std::string>& lines, bool adds) {
+    if (order_.run == 0) call_roll();
+    order_run(order_.run, lines, adds);
+    // Within a run, a silent machine is the launchers' business.
+    while (!others([&](const Member& each) { return answers(each) && !has_order(each); }).empty()) turn();
+    std::set<std::uint32_t> known;
+    for (const Machine machine : others(std::bind_front(&Chief::has_order, this)))
+      known.insert(members_[machine].report.known_files.begin(), members_[machine].report.known_files.end());
+    return {{"known", known}};
   }
 
   /// The id of a run of that model which the members hold, as after the loss of the script's disk, or else 0.
@@ -303,8 +317,8 @@ class Chief {
     link_.send(machine, order_.encode());
   }
 
-  void order_run(std::uint64_t run) {
-    order_.run = run;
+  void order_run(std::uint64_t run, const std::vector<std::string>& files = {}, bool adds_files = false) {
+    std::tie(order_.run, order_.files, order_.adds_files) = std::tie(run, files, adds_files);
     ++order_.number;
     if (run != 0) last_run_ = order_;
     remember();

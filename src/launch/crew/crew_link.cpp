@@ -16,14 +16,20 @@ Bytes CrewOrder::encode() const {
   out.array(folder);
   out.varint(keeps_runs ? 1 : 0);
   out.put(exit_status);
+  out.varint(files.size());
+  for (const std::string& each : files) out.array(each);
+  out.varint(adds_files ? 1 : 0);
   return message;
 }
 
 CrewOrder CrewOrder::from(ByteView message, Machine machine_count) {
   ByteReader in(message);
   const auto number = [&] { return in.get<std::uint64_t>(); };
-  return {number(),         number(),     get_machines(in, machine_count), number(), in.text(),
-          in.varint() != 0, in.get<int>()};
+  CrewOrder order{number(),         number(),     get_machines(in, machine_count), number(), in.text(),
+                  in.varint() != 0, in.get<int>()};
+  for (std::uint64_t left = in.varint(); left > 0; --left) order.files.push_back(in.text());
+  order.adds_files = in.varint() != 0;
+  return order;
 }
 
 Bytes CrewReport::encode() const {
@@ -38,6 +44,7 @@ Bytes CrewReport::encode() const {
   out.put(exit_status);
   out.array(last_words);
   out.put(held);
+  out.array(known_files);
   return message;
 }
 
@@ -45,7 +52,16 @@ CrewReport CrewReport::from(ByteView message) {
   ByteReader in(message);
   const auto number = [&] { return in.get<std::uint64_t>(); };
   const auto flag = [&] { return in.varint() != 0; };
-  return {number(), number(), number(), flag(), flag(), flag(), in.get<int>(), in.text(), in.get<HeldRun>()};
+  return {number(),
+          number(),
+          number(),
+          flag(),
+          flag(),
+          flag(),
+          in.get<int>(),
+          in.text(),
+          in.get<HeldRun>(),
+          in.array<std::uint32_t>()};
 }
 
 CrewLink::CrewLink(const Request& request) : list_(request.host_options.hosts) {

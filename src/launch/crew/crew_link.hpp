@@ -20,7 +20,9 @@ struct CrewOrder {
   std::uint64_t run = 0;     ///< The id of the one to take part in, or 0 between two.
   std::string folder = {};   ///< The name of that run's, or between two of the next one's.
   bool keeps_runs = false;
-  int exit_status = has_not_ended;  ///< The script's.
+  int exit_status = has_not_ended;      ///< The script's.
+  std::vector<std::string> files = {};  ///< Lines of RecordersFiles, to look up ...
+  bool adds_files = false;              ///< ... or to add.
 
   Bytes encode() const;
   static CrewOrder from(ByteView message, Machine machine_count);
@@ -43,6 +45,7 @@ struct CrewReport {
   int exit_status = has_not_ended;  ///< Of its launcher for that order's run.
   std::string last_words = {};
   HeldRun held = {};
+  std::vector<std::uint32_t> known_files = {};  ///< By their positions in that order.
 
   Bytes encode() const;
   static CrewReport from(ByteView message);

@@ -5,6 +5,7 @@
 #include "base/reading.hpp"
 #include "launch/agreement/agreement.hpp"
 #include "launch/crew/crew_link.hpp"
+#include "launch/crew/recorders_files.hpp"
 #include "launch/crew/served_run.hpp"
 #include "launch/folder/files/manifest.hpp"
 #include "launch/status/console.hpp"
@@ -81,6 +82,7 @@ class Member {
     heard_ = link_.clock();
     if (order.script != order_.script || order.number > order_.number) next_report_ = {};
     if (order.number > order_.number && order.run == 0) held_ = run_in(order.folder);
+    if (order.number > order_.number && order.adds_files && options_.keeps_runs) files_.add(order.files);
     if (order.number >= order_.number) order_ = std::move(order);
     if (contains(order_.machines, request_.host_options.index.value_or(0))) {
       place_ = Place::inside;
@@ -169,6 +171,9 @@ class Member {
       report.last_words = ending_->message;
     }
     report.held = held_;
+    for (std::uint32_t at = 0; at < order_.files.size(); ++at) {
+      if (files_.knows(order_.files[at])) report.known_files.push_back(at);
+    }
     link_.send(0, report.encode());
     next_report_ = link_.clock() + tick;
   }
@@ -186,6 +191,7 @@ class Member {
   Reminder reminder_{5s};
   std::uint64_t run_id_ = 0;  // of `run_` or `ending_`
   HeldRun held_;
+  RecordersFiles files_{request_.folder};
   std::optional<ServedRun> run_;
   std::optional<Outcome> ending_;
   std::optional<Duration> unreadable_since_;
