@@ -1,5 +1,6 @@
 #include "checkpoint/recovery/replaying.hpp"
 
+#include "checkpoint/recovery/cache_warming.hpp"
 #include "checkpoint/recovery/own_items.hpp"
 #include "checkpoint/saving/commit.hpp"
 
@@ -83,10 +84,17 @@ SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief,
   files.of = [&](std::size_t nth) { return stops[nth].is_fresh ? surveys[nth] : links.of(stops[nth].nth); };
   ChainItems stored(context, step, chain, surveys, files);
   const PartialLinks partial(context, start.fresh);
+  std::vector<std::vector<Path>> uncached(held_item_bytes(host.replayable_bytes()) > 0 ? stops.size() : 0);
+  for (std::size_t nth = 0; nth < uncached.size(); ++nth) {
+    if (stops[nth].is_fresh) uncached[nth] = surveys[nth].supplied;
+  }
+  CacheWarming warming(context.communicator.scheduler(), context.disk, std::move(uncached));
+  warming.reach(0);
   std::unique_ptr<OwnItems> base = stored.open(0);
   std::unique_ptr<OwnItems> next;
   std::unique_ptr<Stage> coming;
   const auto prepare = [&](std::size_t nth) {
+    warming.reach(nth + 1);
     Past past = chain.stage(nth, step);
     past.shortcuts = partial.after(past.base_step);
     if (nth + 1 < chain.links.size()) next = stored.open(nth + 1);
