@@ -167,7 +167,9 @@ Ballot IntervalLoop::simulate_interval(const Ballot& ballot) {
   if (ends_unannounced_) so_far_.before_sudden_end = step_;
   interval.last = std::min(interval.last, last_step());
   samples_.take_from(simulation_, interval);
+  const TimePoint unlogged = forms_ ? scheduler_.now() : TimePoint();
   log_interval();
+  if (forms_) logging_time_ += scheduler_.now() - unlogged;
   step_ = interval.last;
   observer_.on_interval(interval);
   return tally;
@@ -554,7 +556,8 @@ void IntervalLoop::report_saved() {
 }
 
 void IntervalLoop::sum_up_cost() {
-  so_far_.result.saving_cost = std::max(so_far_.result.checkpoint, earlier_cost_ + cadence_.total_cost());
+  so_far_.result.saving_cost =
+      std::max(so_far_.result.checkpoint, earlier_cost_ + logging_time_ + cadence_.total_cost());
 }
 
 /// Of the checkpoint that has just been saved.

@@ -120,6 +120,7 @@ class IntervalLoop {
   Step checkpoint_step_;         // of the latest one begun
   bool follows_whole_;           // the next save
   TimePoint checkpoint_time_;
+  Duration logging_time_{};   // of all spikes
   Duration held_by_brief_{};  // of its pause
   TimePoint checkpoint_work_ = work_until(scheduler_.now());
   TimePoint saved_work_ = checkpoint_work_;

@@ -450,6 +450,16 @@ TEST_F(Forms, LeaveTheLastSaveWithoutSlices) {
   EXPECT_EQ(choice->chosen_slices(), 0U);
 }
 
+TEST_F(Forms, LeaveTheLastSaveWithoutSlicesIfTheCommandHasStoredSome) {
+  host.is_sliced = true;
+  begin(870);
+  after(15s);
+  ASSERT_NE(choice->chosen_slices(), 0U);
+  choice->on_link_stored(1s);
+  after(60s, true);
+  EXPECT_EQ(choice->chosen_slices(), 0U);
+}
+
 TEST_F(Forms, TakeMoreSlicesWhereThoseAreCheap) {
   host.is_sliced = true;
   begin(180);

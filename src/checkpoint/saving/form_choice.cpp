@@ -324,6 +324,7 @@ void FormChoice::on_link_stored(Duration time) {
 
 void FormChoice::note_copying(Duration time, double width) {
   if (width < 1) return;
+  has_stored_slices_ = true;
   last_copying_time_ = std::chrono::duration_cast<Duration>(time * (slice_count / width));
   copying_time_.add(last_copying_time_);
 }
@@ -506,8 +507,8 @@ int FormChoice::count_for(const Votes& votes, int asked_width, bool ends_run) co
   if (!takes_slices_)
     return votes.owed_width >= slice_count / 2 || (asked_width > 0 && !ends_run) ? slice_count : 0;
   // All wait for the last save, so it takes slices only where short commands would otherwise never store any.
-  if (ends_run && std::min(std::max(votes.owed_width, asked_width), votes.fitting_width) <= most_owed_width)
-    return 0;
+  const int left_over = std::max(has_stored_slices_ ? 0 : votes.owed_width, asked_width);
+  if (ends_run && std::min(left_over, votes.fitting_width) <= most_owed_width) return 0;
   int width = votes.owed_width;
   if (policy_.when == CheckpointPolicy::When::automatic)
     width = std::min(width, std::max(most_owed_width, least_width_));

@@ -169,8 +169,9 @@ class FormChoice {
   Slices fresh_ = 0;
   bool keeps_all_fresh_ = false;
   bool is_behind_ = false;
-  Step timed_step_;  // the later of the anchor and the epoch's start
-  Chain stored_;     // what the next checkpoint would build on
+  bool has_stored_slices_ = false;  // in this epoch, with their copies
+  Step timed_step_;                 // the later of the anchor and the epoch's start
+  Chain stored_;                    // what the next checkpoint would build on
   Chain chain_;
   int kept_checkpoints_;
   int kept_wholes_;     // of those, since the last brief one
