@@ -1,6 +1,6 @@
 # Balancing the load
 
-The calibration that this page begins with [is gone since 0.10.0](#the-end-of-the-calibration).
+The calibration that this page begins with [is gone since 0.10.0](#the-end-of-the-calibration), and [one judge](one-judge.md) has since taken the place of its rules.
 
 ## The problem
 

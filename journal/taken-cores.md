@@ -1,5 +1,7 @@
 # Leaving a core that another program keeps busy
 
+`CoreJudge` is gone: [one judge](one-judge.md) now decides for all ranks.
+
 ## The problem
 
 A busy loop on one of 16 cores takes 3% of the machine. It cost `microcircuit` 58 to 98%, and `cortex_62k` 34 to 51%. All workers meet in every interval, and on the direct way each owns its neurons and rows.
