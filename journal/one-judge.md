@@ -14,7 +14,7 @@ Every 1 to 3 s, all ranks gather their times, and each gives them to a `MoveJudg
 - **The gain** of some shares is the fall in the samples' maxima, had each rank's time followed its share.
 - **The rule.** A difference that has lasted for some time is taken to last as long again. The judge looks at stretches that end now, from 15 s up to all since the last move, and cuts each into five parts.
   It fits shares to each rank's middle part, as far as the other parts bear that out. It moves if they would have repaid the move within the stretch, and gained in its first part, its last, and all but one of the rest.
-- **Young stretches,** of under 80 s, count as 30 s at most, and must gain 10%. They count only a quarter, unless the run has met the difference at its start.
+- **Young stretches,** of under 80 s, count as 30 s at most, and must gain 10%. After the first move, they count only a quarter.
 - **The budget.** All moves but the first take at most 5% of the wall time. A move's cost is its pause, and the steps that were lost beside its sending.
 - **Patience.** A move that has not earned its cost, by the pace before and after, makes the next stretch count a quarter. Returns have a patience of their own, and need budget for their undoing.
 - **Cores.** On one machine, the same rule judges what other cores would save. On several, cores change only when neurons move.
@@ -62,6 +62,6 @@ Blocks that do not divide evenly among the workers were a suspect. In `rehearse`
 ## What stands in the way
 
 - **A rank that is stopped while it waits** holds all up, whatever its share: it must still wake, relay and gather its workers. Fewer workers for a small share, and routes around such a machine, were not tried.
-- **A machine that becomes slow later** waits 80 s for a move that costs more than about 3 s, and then for the sending. To send early, and to confirm the move only at its stop, would hide the one behind the other. It was not built.
-- **One machine leaves a core later than before,** if its build takes seconds: after 80 s, where it took about 6.
+- **A machine that becomes slow later** waits 80 s if its weights take long to send, and then for the sending. To send early, and to confirm the move only at its stop, would hide the one behind the other. It was not built.
+- **One machine leaves a core later than before:** after about 15 s, where it took 6. After its first move, and if its build takes seconds, it waits for 80.
 - **The budget counts a fault that strikes a move's pause,** so the next move then waits 20 times as long as that took.

@@ -57,7 +57,7 @@ TEST(MoveJudge, APeriodEndsWithinSecondsUnlessItHasFewIntervals) {
   EXPECT_FALSE(is_period_over(5s, 2));
 }
 
-TEST(MoveJudge, MovesSoonerWhereThatIsCheapOrTheDifferenceWasThereAtTheStart) {
+TEST(MoveJudge, MovesSoonerWhereThatIsCheap) {
   const auto waits_s = [](MoveCost cost, double calm_s) {
     JudgedRun run({.move = cost});
     run.go_on(calm_s, first_is(1));
@@ -65,7 +65,7 @@ TEST(MoveJudge, MovesSoonerWhereThatIsCheapOrTheDifferenceWasThereAtTheStart) {
     return run.moves_s.at(0) - calm_s;
   };
   EXPECT_THAT(waits_s({1, 0}, 100), between(12, 19));
-  EXPECT_THAT(waits_s({6, 0}, 100), between(60, 90));
+  EXPECT_THAT(waits_s({6, 0}, 100), between(15, 30));
   EXPECT_THAT(waits_s({6, 0}, 0), between(15, 22));
   EXPECT_THAT(waits_s({10, 20}, 0), between(80, 90));
 }

@@ -260,10 +260,10 @@ std::optional<MoveJudge::Move> MoveJudge::move_for(const Stretch& stretch, Share
   const double stretch_s = sum_of(periods, &Past::wall_s);
   const double pace = sum_of(periods, &Past::intervals) / stretch_s;
   const bool is_young = stretch_s < trusted_stretch_s;
-  // One that the run has met at its start is older than it seems, and a move is cheapest then.
-  const bool was_there = ledger_.moves == 0 && stretch_s >= ledger_.wall_s / 2;
-  const double patience = std::max(
-      {next.patience, returns ? next.patience_of_returns : 1, is_young && !was_there ? patience_growth : 1});
+  // The first move is risked, since an early one is the cheapest, and gains longest.
+  const bool is_doubted = is_young && ledger_.moves > 0;
+  const double patience =
+      std::max({next.patience, returns ? next.patience_of_returns : 1, is_doubted ? patience_growth : 1});
   const double expected_s = (is_young ? std::min(stretch_s, longest_early_stretch_s) : stretch_s) / patience;
   const double paying_s = std::min(expected_s, intervals_left / pace) - cost.sending_s;
   if (paying_s < cost.lost_s) return {};
