@@ -1,5 +1,7 @@
 #include "checkpoint/recovery/replaying.hpp"
 
+#include <utility>
+
 #include "checkpoint/recovery/cache_warming.hpp"
 #include "checkpoint/recovery/own_items.hpp"
 #include "checkpoint/saving/commit.hpp"
@@ -103,8 +105,8 @@ SpikeLog replay_chain(const Context& context, Replayer& host, ItemReader& brief,
   };
   for (std::size_t nth = 0;; ++nth) {
     if (!coming) prepare(nth);
-    std::unique_ptr<OwnItems> end = std::move(next);
-    const std::unique_ptr<Stage> stage = std::move(coming);
+    std::unique_ptr<OwnItems> end = std::exchange(next, {});
+    const std::unique_ptr<Stage> stage = std::exchange(coming, {});
     if (!end) return stage->replay(base.get());
     stage->replay(base.get(), [&] {
       if (coming) return;
