@@ -34,6 +34,11 @@ inline std::uint64_t held_item_bytes(std::uint64_t replayable_bytes) {
   return replayable_bytes < 400'000'000 ? 0 : replayable_bytes / 6;
 }
 
+/// A result of Past::next_spikes() has up to so many bytes for the average source, or about a dozen spikes.
+/// Fewer would not repay a pass over the application's state, and more would push what it knows of its own
+/// sources out of the cache.
+inline constexpr std::uint64_t train_bytes_at_once = 24;
+
 /// The sources' spikes of some steps, in about 2 bytes a spike, and 9 for each source near one that has any.
 class SpikeTrains {
  public:

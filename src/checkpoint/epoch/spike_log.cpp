@@ -12,9 +12,6 @@ namespace spikemux {
 namespace checkpoint {
 namespace {
 
-/// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
-/// application's state, and more would push what it knows of its own sources out of the cache.
-constexpr std::uint64_t train_bytes_at_once = 24;
 /// A turn's spikes travel in rounds of about so many bytes, so that a process holds only those that it needs.
 constexpr std::uint64_t bytes_of_round = 1 << 20;
 /// More rounds would only add waits: one is then smaller than a byte for each source.

@@ -21,6 +21,11 @@ ReplayTargets::ReplayTargets(const Model& model, std::span<const SourceId> neuro
       targets_(neurons.size()),
       firsts_(neurons.size() + 1) {}
 
+double ReplayTargets::predict_bytes(const Model& model, double spikes) {
+  return sizeof(TargetGaps) + sizeof(std::size_t) +
+         (spikes + 1) * (sizeof(Gap) + (has_slow_traces(model) ? sizeof(double) : 0));
+}
+
 void ReplayTargets::tabulate_decays() { decays_ = history_.impl().decays(); }
 std::span<const double> ReplayTargets::exponents() const { return history_.impl().exponents; }
 

@@ -55,6 +55,9 @@ class ReplayTargets {
   ReplayTargets(const Model& model, std::span<const SourceId> neurons,
                 std::span<const std::uint32_t> positions, SpikeHistory& history);
 
+  /// For a target with so many spikes, of a part and before it.
+  static double predict_bytes(const Model& model, double spikes);
+
   /// Takes a neuron's item of `past.step`, if it has learning synapses and the model has_normalization().
   void load_factors(std::uint32_t position, const Past& past, ByteView item);
   /// Before it takes the spikes of a part with these steps.

@@ -101,7 +101,6 @@ def test_the_plan_holds_for_busy_targets_of_silent_sources(lab):
     demand(taken < 1.2 * plan, f"the neurons take {taken} bytes, and {plan} were planned")
 
 
-@open_bug(2721, "plan leaves out a replay's tables")
 def test_the_plan_holds_for_a_replay_of_few_synapses_onto_busy_neurons(lab):
     write_model(
         lab, learning("stdp_triplet_synapse"), firing_at(20, "E", 40_000), projection('"E"', '"E"', 2)
@@ -111,7 +110,7 @@ def test_the_plan_holds_for_a_replay_of_few_synapses_onto_busy_neurons(lab):
     lab.call("run", "model.toml", "--out", "run", *options)
     lab.call("resume", "run", "--duration", 2005)
     assert lab.report()["saving"]["replayed_steps"] == 2000
-    demand(peak(lab) < 1.2 * plan, f"the resume takes {peak(lab)} bytes, and {plan} were planned")
+    assert 0.7 * plan < peak(lab) < 1.2 * plan
 
 
 @pytest.mark.parametrize(

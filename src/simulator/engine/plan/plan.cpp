@@ -22,6 +22,7 @@
 #include "simulator/engine/state/normalizing.hpp"
 #include "simulator/model/members.hpp"
 #include "simulator/model/projection_space.hpp"
+#include "simulator/replay/replay_targets.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -213,6 +214,20 @@ double tabulated_steps(const Model& model) {
   return static_cast<double>(types) * (std::min(model.last_step, Modulation::period) + 1);
 }
 
+/// What a replay holds beside the engine, for so many targets and heard sources.
+double replay_bytes(const Model& model, double targets, double sources, double rate_hz) {
+  const double spikes_per_step = rate_hz * model.step_ms / 1000;
+  // A gap of 128 steps or more takes a second byte.
+  const double spike_bytes = 1 + std::exp(-128 * spikes_per_step);
+  const double all = spikes_per_step * model.last_step;
+  const double of_turn = std::min(all, train_bytes_at_once / spike_bytes);
+  const double earlier = std::min(all - of_turn, rate_hz * history_s);
+  // The history has a turn's spikes until it is trimmed, and the next turn's are gathered meanwhile.
+  return targets * (ReplayTargets::predict_bytes(model, earlier + of_turn) +
+                    SpikeHistory::predict_bytes(model, of_turn) - SpikeHistory::predict_bytes(model, 0)) +
+         2 * sources * (sizeof(void*) + 1 + of_turn * spike_bytes);
+}
+
 /// Pending input is summed apart for each sign.
 double signs_of_weights(const Model& model) {
   const auto inhibits = [&](const Projection& each) { return bounds_of(model, each).weights.low < 0; };
@@ -315,14 +330,21 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 
-  const double while_running =
-      result.buffer_bytes + result.neuron_bytes + second_input_bytes + individual.while_saving +
-      tabulated_steps(model) * held_point_bytes + SourceTraces::predict_bytes(traces) +
-      sample_bytes(model, parts, rate_hz) + workers * weight_list_bytes(census.learning / workers) +
-      static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))) +
-      (census.learning > 0 ? workers * learner_bytes : 0) +
-      largest_learning_indegree(model) * saved_list_bytes +
-      std::min(most_saving_bytes, census.learning * sizeof(double));
+  double heard = 0;
+  for (SynapseType type = 0; type < sizes.size(); ++type)
+    heard += learns(model.synapse_types[row_types.model_type(type)]) ? sizes[type].rows : 0;
+  heard = std::min(heard + histories, static_cast<double>(model.neurons()));
+  const double saving_or_replaying = std::max(
+      second_input_bytes +
+          static_cast<double>(held_item_bytes(static_cast<std::uint64_t>(census.learning) * sizeof(double))),
+      can_replay(model) ? replay_bytes(model, histories, heard, rate_hz) : 0);
+  const double while_running = result.buffer_bytes + result.neuron_bytes + saving_or_replaying +
+                               individual.while_saving + tabulated_steps(model) * held_point_bytes +
+                               SourceTraces::predict_bytes(traces) + sample_bytes(model, parts, rate_hz) +
+                               workers * weight_list_bytes(census.learning / workers) +
+                               (census.learning > 0 ? workers * learner_bytes : 0) +
+                               largest_learning_indegree(model) * saved_list_bytes +
+                               std::min(most_saving_bytes, census.learning * sizeof(double));
   const double built = census.from_files * kept_edge_bytes + stores.held + census.bytes_of_drawn +
                        individual.arrays + result.table_bytes;
   result.inherited_bytes = 2 * position_bytes(model);
