@@ -175,7 +175,9 @@ class Engine::Impl final : public Replayer {
   }
   bool has_slices() const override { return true; }
   bool takes_shortcuts() const override { return true; }
-  bool acts_on(SourceId source, Slices needed) const override { return sim::acts_on(model_, source, needed); }
+  bool acts_on(SourceId source, Slices needed) const override {
+    return weight_replay_.acts_on(source, needed);
+  }
   bool listens_to(SourceId source) const override { return weight_replay_.listens_to(source); }
   std::vector<std::uint64_t> slice_bytes() override { return learned_bytes_by_slice(network_); }
   void save_slices(Slices slices, ItemWriter& items) override { save(items, slices, true); }

@@ -1,8 +1,9 @@
 #include "simulator/engine/neurons/source_traces.hpp"
 
 #include <algorithm>
-#include <cstring>
+#include <bit>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "simulator/engine/rows/row_traces.hpp"
@@ -12,6 +13,24 @@ namespace {
 
 /// A trace takes about 100 bytes on its way. A round may have a pass over all rows, so it grows with those.
 constexpr std::uint64_t least_round = 1 << 14, rows_per_trace_of_round = 32;
+
+/// Most rules have only a first trace, and every process gets these of all sources.
+void pack(std::size_t distance, const SourceTrace& trace, ByteWriter& out) {
+  const bool is_short =
+      std::bit_cast<std::uint64_t>(trace.second) == 0 && std::bit_cast<std::uint32_t>(trace.third) == 0;
+  out.varint(2 * distance + (is_short ? 0 : 1));
+  if (!is_short) return out.put(trace);
+  out.put(trace.first);
+  out.put(trace.last_step);
+}
+
+/// Moves the `place` on by the distance.
+SourceTrace unpack(ByteReader& in, std::uint64_t& place) {
+  const std::uint64_t head = in.varint();
+  place += head / 2;
+  if (head % 2 != 0) return in.get<SourceTrace>();
+  return {.first = in.get<double>(), .last_step = in.get<Step>()};
+}
 
 }  // namespace
 
@@ -113,6 +132,7 @@ Bytes SourceTraces::list_own(Rank rank, std::span<const Stretch> round) const {
   const Placement& placement = network_.placement();
   Bytes list;
   ByteWriter out(list);
+  std::size_t last = 0;
   for (const Stretch& stretch : round) {
     const std::uint32_t end = placement.count_below(rank, stretch.sources.end);
     for (std::uint32_t nth = placement.count_below(rank, stretch.sources.first); nth < end; ++nth) {
@@ -122,8 +142,8 @@ Bytes SourceTraces::list_own(Rank rank, std::span<const Stretch> round) const {
         return types_.contains(each.type) && first_equal(each.type) == stretch.type;
       });
       if (entry == entries.end()) continue;
-      out.varint(stretch.first_place + (source - stretch.sources.first));
-      out.put(entry->trace);
+      const std::size_t place = stretch.first_place + (source - stretch.sources.first);
+      pack(place - std::exchange(last, place), entry->trace, out);
     }
   }
   return list;
@@ -133,12 +153,13 @@ void SourceTraces::restore_round(Communicator& communicator, Workers& workers, S
                                  std::span<const Stretch> round) {
   const std::vector<Bytes> lists =
       communicator.all_gather(Channel::main, list_own(communicator.rank(), round));
-  std::vector<const std::byte*> places(round.back().end_place());
+  std::vector<std::optional<SourceTrace>> places(round.back().end_place());
   workers.run([&](Worker worker) {
     for (std::size_t rank = worker; rank < lists.size(); rank += workers.size()) {
+      std::uint64_t place = 0;
       for (ByteReader in(lists[rank]); !in.empty();) {
-        const std::uint64_t place = in.varint();
-        places.at(place) = in.raw(sizeof(SourceTrace)).data();
+        const SourceTrace trace = unpack(in, place);
+        places.at(place) = trace;
       }
     }
   });
@@ -152,8 +173,7 @@ void SourceTraces::restore_round(Communicator& communicator, Workers& workers, S
         const auto restore = [&](SourceId source, SourceTrace& trace) {
           while (stretch->sources.end <= source) ++stretch;
           if (source < stretch->sources.first) return;
-          const std::byte* found = places[stretch->first_place + (source - stretch->sources.first)];
-          if (found != nullptr) std::memcpy(&trace, found, sizeof trace);
+          trace = places[stretch->first_place + (source - stretch->sources.first)].value_or(trace);
         };
         for_own_traces(network_, worker, type, slices, {same.front().sources.first, same.back().sources.end},
                        restore);

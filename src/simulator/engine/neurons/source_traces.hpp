@@ -25,6 +25,10 @@ class SourceTraces {
   static constexpr double saved_bytes = 20;  ///< Of each.
 
   bool any() const { return !types_.empty(); }
+  /// Whether that neuron, of any process, is a source of such synapses.
+  bool has_any(SourceId source) const {
+    return std::ranges::any_of(types_, [&](const auto& type) { return type.second.contains(source); });
+  }
   /// `batch` is the caller's scratch space.
   void add(std::uint32_t position, Step step, TraceBatch& batch);
   void prefetch_for_adding(std::span<const std::uint32_t> positions) const {
@@ -64,7 +68,7 @@ class SourceTraces {
   /// Collective. They come by type and then by source.
   void restore_round(Communicator& communicator, Workers& workers, Slices slices,
                      std::span<const Stretch> round);
-  /// This process's traces in a round, each after its place.
+  /// This process's traces in a round, each after the distance of its place from the last one's.
   Bytes list_own(Rank rank, std::span<const Stretch> round) const;
 
   Network& network_;

@@ -47,23 +47,28 @@ void LearningRows::add_claims(SynapseType type) {
   }
 }
 
-void LearningRows::pass(Worker worker, const Visit& visit, const Filter& filter) {
+void LearningRows::pass(Worker worker, const Visit& visit, const Filter& filter, const Unwanted& unwanted) {
+  const Slices slices = unwanted ? slices_ & ~unwanted({}) : slices_;
+  if (slices == 0) return;
   DeliveryBatch batch;
   std::array<Spike, sources_at_once> sources;
   std::array<RowSpike, sources_at_once> rows;
   for (const SynapseType type : types_) {
     network_.for_own_rows(worker, type, [&](const Row& row) {
       rows[0] = {row};
-      if (is_in(slices_, row.source))
+      if (is_in(slices, row.source))
         visit_rows(worker, type, {rows.data(), 1}, &network_.trace_of(type, row), batch, visit, filter);
     });
   }
   for (std::size_t nth = next_claim_++; nth < claims_.size(); nth = next_claim_++) {
     const Claim& claim = claims_[nth];
     for (const RowIndex* index : claim.indices) {
+      Slices own = slices;
+      if (unwanted && !network_.row_types().is_pooled(claim.type))
+        own &= ~unwanted(network_.blocks()->first_position(claim.type, index->first_slot()));
       const SourceRange part = within_window(index->sources(), claim.window);
       const SourceTrace* traces = &network_.trace_of(claim.type, {.source = part.first});
-      for_each_stretch(slices_, part, [&](SourceRange rest) {
+      for_each_stretch(own, part, [&](SourceRange rest) {
         while (rest.first < rest.end) {
           const std::span some(sources.data(), std::min<std::size_t>(sources_at_once, rest.end - rest.first));
           for (Spike& spike : some) spike.source = rest.first++;

@@ -17,13 +17,16 @@ class LearningRows {
   /// Says whether a row is wanted, before its synapses are read. It gets the model's type.
   using Filter = std::function<bool(SynapseType, const Row&, const SourceTrace&)>;
 
+  /// Says which slices are not wanted in the block that begins at a position, or without one in any rows.
+  using Unwanted = std::function<Slices(std::optional<std::uint32_t> block)>;
+
   /// Of all learning types of the model, or `only` one.
   LearningRows(Network& network, Slices slices, std::optional<SynapseType> only = {});
 
   /// Before each pass but the first.
   void rewind() { next_claim_ = 0; }
   /// All workers together see each learning synapse of the slices once.
-  void pass(Worker worker, const Visit& visit, const Filter& filter = {});
+  void pass(Worker worker, const Visit& visit, const Filter& filter = {}, const Unwanted& unwanted = {});
 
  private:
   /// One window's rows of some blocks.

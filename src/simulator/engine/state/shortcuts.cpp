@@ -30,6 +30,22 @@ void Shortcuts::find_skipped(const Network& network, Workers& workers,
       for (const Shortcut& each : ahead_) skipped_[position] |= each.has(neuron) ? each.slices : 0;
     }
   });
+  find_skipped_by_all(network);
+}
+
+void Shortcuts::find_skipped_by_all(const Network& network) {
+  const auto skipped_in = [&](std::uint32_t first, std::size_t size) {
+    Slices slices = all_slices;
+    for (std::uint32_t position = first; position < first + size; ++position)
+      slices &= network.learning_onto(position) > 0 ? skipped_[position] : all_slices;
+    return slices;
+  };
+  const Share& share = network.share();
+  skipped_everywhere_ = skipped_in(0, skipped_.size());
+  for (std::uint32_t block = 0; block < share.blocks(); ++block) {
+    const std::uint32_t first = share.position_of_block(block);
+    skipped_in_block_[first] = skipped_in(first, share.of_block(block).size());
+  }
 }
 
 void Shortcuts::add_stretches(const LearningRow& row, RowReplayer& replayer) const {

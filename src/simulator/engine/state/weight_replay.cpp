@@ -112,9 +112,9 @@ void draw_first_weights(const Model& model, Network& network, Workers& workers) 
   });
 }
 
-bool acts_on(const Model& model, SourceId source, Slices needed) {
-  return is_in(needed, source) ||
-         std::ranges::count(model.synapse_types, source, &SynapseTypeSpec::transmitter) > 0;
+bool WeightReplay::acts_on(SourceId source, Slices needed) const {
+  return (is_in(needed, source) && traces_.has_any(source)) ||
+         std::ranges::count(network_.model().synapse_types, source, &SynapseTypeSpec::transmitter) > 0;
 }
 
 WeightReplay::Stages::Stages(const Model& of_steps, const Network& network, SpikeHistory& of_engine)
@@ -267,7 +267,8 @@ void WeightReplay::replay_part(const Past& past, const PartSpikes& spikes, Learn
         worker, [&](const LearningRow& row) { stages.shortcuts.add_rest(row, replayer); },
         [&](SynapseType type, const Row& row, const SourceTrace& /*trace*/) {
           return row.count < long_row || spikes.may_fire(row.source) || replayer.changes_all(type);
-        });
+        },
+        std::bind_front(&Shortcuts::skipped_by_all, &stages.shortcuts));
     replayer.finish();
   });
   rows.rewind();

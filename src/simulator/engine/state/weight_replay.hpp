@@ -12,9 +12,6 @@ namespace spikemux::sim {
 /// origin's.
 void draw_first_weights(const Model& model, Network& network, Workers& workers);
 
-/// See Replayer::acts_on().
-bool acts_on(const Model& model, SourceId source, Slices needed);
-
 /// It moves the rows' own traces on, and so needs no room for sources that have no row here. Those traces and
 /// the targets' spikes go from one stage to the next.
 class WeightReplay {
@@ -29,7 +26,8 @@ class WeightReplay {
   /// For a move's replay without Past::present: each neuron's history in the former engine, by its position
   /// there.
   void keep_histories(Share former, std::vector<Bytes> histories);
-  /// See Replayer::listens_to().
+  /// See Replayer for these two.
+  bool acts_on(SourceId source, Slices needed) const;
   bool listens_to(SourceId source) const { return is_heard_[source]; }
 
   /// Collective, after the last stage.
