@@ -24,7 +24,7 @@ constexpr double segment_bytes = 8e6;
 constexpr double most_cheap_bytes = 135e6;
 constexpr double most_links = 16;
 /// The most of a simulation's time that its replay takes, with the usual rules.
-constexpr double replay_share = 0.75;
+constexpr double replay_share = 0.6;
 
 /// What one process stores in an hour, with the copies.
 struct Stored {

@@ -168,10 +168,10 @@ class Engine::Impl final : public Replayer {
     BriefInput brief = brief_input(neurons_.in_flight().list(input_.now()));
     if (!items_.save(items, 0, true, &brief)) on_overflow_();
   }
-  /// journal/slices-on-a-slow-network.md and learning-rules.md have the measured ratios.
+  /// journal/a-faster-replay.md has the measured ratios.
   std::optional<Duration> replay_time() const override {
     const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
-    return has_declared_rule ? stats().deliver * 5 / 4 : stats().deliver * 3 / 4;
+    return has_declared_rule ? stats().deliver * 11 / 10 : stats().deliver * 3 / 5;
   }
   bool has_slices() const override { return true; }
   bool takes_shortcuts() const override { return true; }
