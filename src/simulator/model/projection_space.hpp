@@ -7,11 +7,18 @@
 
 namespace spikemux::sim {
 
+/// Where a search's synapses lie, if some targets have far more than others.
+struct Crowding {
+  double synapses = 0;            ///< Like `kernel_sum`, by a larger sample.
+  std::vector<SourceId> targets;  ///< Of a sample of those synapses. Empty if they spread evenly.
+};
+
 struct ProjectionSpace {
   Geometry geometry;             ///< As weights and delays see it.
   std::optional<Search> search;  ///< None if the rule chooses pairs as it would without positions.
   double kernel_sum = 0;  ///< Over all pairs that a search without a degree may find, by a fixed sample.
   Digest digest = 0;      ///< Of the keys about space. 0 if it has none.
+  Crowding crowding;
 };
 
 /// A placement by position has a table of all neurons, so all who ask for the same one share it.

@@ -59,14 +59,13 @@ synapse_type = "l"
 """
 
 
-@open_bug(2844, "plan spreads a focal input's synapses over all patches")
 def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab):
     (lab.path / "m.toml").write_text(SHEET)
     options = ("--processes", 8, "--threads", 1, "--weights-every", "checkpoint")
     plan = json.loads(lab.call("plan", "m.toml", "--json", *options).stdout)
     lab.call("run", "m.toml", "--out", "run", *options)
     largest = max(file.stat().st_size for file in lab.path.glob("run/checkpoints/step*/*.state"))
-    demand(largest < 1.1 * plan["checkpoint_bytes"], largest)
+    assert 0.75 < largest / plan["checkpoint_bytes"] < 1.1
 
 
 @open_bug(2845, "plan takes the firing before a save to be steady")

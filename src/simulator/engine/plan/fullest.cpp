@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "simulator/model/projection_space.hpp"
 #include "simulator/synapses/list.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -15,13 +16,19 @@ struct Bundle {
   std::size_t projection;
   NeuronRange targets;
   double synapses;
-  std::span<const SourceId> sample = {};  ///< Of a file's targets, which may show that they do not.
+  std::span<const SourceId> sample =
+      {};  ///< Of a file's or a search's targets, which may show that they do not.
 };
 
 std::vector<Bundle> bundles_of(const Model& model) {
   std::vector<Bundle> bundles;
   for (std::size_t index = 0; index < model.projections.size(); ++index) {
     const Projection& projection = model.projections[index];
+    if (projection.space && !projection.space->crowding.targets.empty()) {
+      const Crowding& crowding = projection.space->crowding;
+      bundles.push_back({index, projection.targets, crowding.synapses, crowding.targets});
+      continue;
+    }
     const double synapses = bounds_of(model, projection).expected_connections;
     double rest = synapses;
     for (const Hub& hub : projection.file.hubs)
@@ -42,7 +49,7 @@ bool is_lopsided(const Model& model, const Placement& placement, std::span<const
   });
 }
 
-/// A file goes by its sample if that is whole or lopsided. For others, it would only add noise.
+/// A bundle goes by its sample if that is whole or lopsided. For others, it would only add noise.
 std::vector<Bundle> placed_bundles(const Model& model, const Placement& placement) {
   std::vector<Bundle> bundles;
   for (const Bundle& each : bundles_of(model)) {

@@ -36,19 +36,57 @@ bool is_true(const Table& table, std::string_view key) {
   return field && field->flag();
 }
 
-/// 0 only if no pair can be connected, also where the sample has missed the few that can.
-double estimate_kernel_sum(const Projection& projection, const Search& search) {
-  constexpr std::uint32_t most_sampled = 128;
-  const std::uint64_t targets = target_count(projection);
-  const std::uint32_t sampled = std::min(most_sampled, target_count(projection));
-  const auto finder = make_partner_finder(projection, search, {});
-  double sum = 0;
-  for (std::uint32_t i = 0; i < sampled; ++i) {
-    const std::uint64_t first = i * targets / sampled, size = (i + 1) * targets / sampled - first;
-    finder->look_around(nth_target(projection, first + mix(i + 1) % size));
-    sum += static_cast<double>(size) * finder->estimate_sum();
+/// One target for each of some equal stretches, with the synapses that it suggests for its stretch.
+struct TargetSample {
+  TargetSample(const Projection& projection, const Search& search, std::uint32_t most) {
+    const std::uint64_t all = target_count(projection);
+    const std::uint32_t sampled = std::min(most, target_count(projection));
+    const auto finder = make_partner_finder(projection, search, {});
+    for (std::uint32_t i = 0; i < sampled; ++i) {
+      const std::uint64_t first = i * all / sampled, size = (i + 1) * all / sampled - first;
+      finder->look_around(targets.emplace_back(nth_target(projection, first + mix(i + 1) % size)));
+      sum += synapses.emplace_back(static_cast<double>(size) * finder->estimate_sum());
+      squares += synapses.back() * synapses.back();
+    }
   }
-  return sum > 0 ? sum : std::min(projection.probability, 1.0);
+
+  /// So many targets with equal numbers would tell as much.
+  double worth() const { return squares > 0 ? sum * sum / squares : 0; }
+
+  std::vector<SourceId> targets;
+  std::vector<double> synapses;
+  double sum = 0;
+  double squares = 0;
+};
+
+/// Samples more targets until enough of them have synapses.
+Crowding find_crowding(const Projection& projection, const Search& search, TargetSample sample) {
+  constexpr double even_share = 0.75, enough = 256;
+  constexpr std::uint32_t most_sampled = 1 << 15;
+  if (sample.worth() >= even_share * static_cast<double>(sample.targets.size())) return {};
+  try {
+    while (sample.worth() < enough &&
+           sample.targets.size() < std::min(most_sampled, target_count(projection)))
+      sample = {projection, search, 4 * static_cast<std::uint32_t>(sample.targets.size())};
+  } catch (const InputError&) {
+    // The kernel has no value for some pair. Only the build knows whether it meets that one.
+  }
+  if (!std::isnormal(sample.worth())) return {};
+  Crowding crowding = {sample.sum, {}};
+  const double picks_a_synapse = std::ceil(sample.worth()) / sample.sum;
+  double passed = 0;
+  for (std::size_t i = 0; i < sample.targets.size(); ++i) {
+    passed += sample.synapses[i];
+    crowding.targets.resize(static_cast<std::size_t>(passed * picks_a_synapse + 0.5), sample.targets[i]);
+  }
+  return crowding;
+}
+
+void estimate_synapses(const Projection& projection, ProjectionSpace& space) {
+  const TargetSample sample(projection, space.search.value(), 128);
+  // It is 0 only if no pair can be connected, also where the sample has missed the few that can.
+  space.kernel_sum = sample.sum > 0 ? sample.sum : std::min(projection.probability, 1.0);
+  space.crowding = find_crowding(projection, *space.search, sample);
 }
 
 }  // namespace
@@ -117,7 +155,7 @@ std::shared_ptr<const ProjectionSpace> SpaceReader::finish(const Projection& pro
   if (task_.mask || task_.kernel == Kernel::mean_count ||
       (kernel != nullptr && (task_.kernel == Kernel::relative_chance || reads_positions(*kernel)))) {
     const Search& search = space_.search.emplace(prepare_search(projection));
-    if (search.kernel != Kernel::relative_chance) space_.kernel_sum = estimate_kernel_sum(projection, search);
+    if (search.kernel != Kernel::relative_chance) estimate_synapses(projection, space_);
   } else if (space_.geometry.axes() == 0) {
     return nullptr;
   }
