@@ -17,6 +17,25 @@
 
 namespace spikemux {
 
+/// The spikes of a process's sources from step 0 on, in about 2 bytes each. It lasts through moves.
+class SpikesSinceStart {
+ public:
+  SpikesSinceStart(const Placement& placement, Rank rank);
+  ~SpikesSinceStart();
+
+  /// In each later connect().
+  void go_on_with(const Placement& placement);
+  /// After each advance(), with Replayer::fired(). False if the run has gone back, which ends its use.
+  [[nodiscard]] bool add(Interval interval, std::span<const Spike> fired);
+  std::uint64_t bytes() const;
+
+ private:
+  friend class LiveMove;
+  struct Impl;
+
+  std::unique_ptr<Impl> impl_;
+};
+
 class LiveMove {
  public:
   /// Collective, when `simulation` has advanced to `step`. Its Replayer must have slices, and know
@@ -24,15 +43,12 @@ class LiveMove {
   /// Channel::checkpoint until end_sending().
   static std::unique_ptr<LiveMove> begin(Communicator& communicator, Simulation& simulation, Step step,
                                          const Placement& from, const Placement& to, bool has_memory);
-  /// When `simulation` is at step 0, for a move that sends nothing. It only logs the spikes, until lead_to().
-  static std::unique_ptr<LiveMove> from_start(Communicator& communicator, Simulation& simulation,
-                                              const Placement& from);
+  /// The same for a move that sends nothing, and so has arrived at once. All processes must have their
+  /// `spikes`, and go on adding to them. The Replayer must need nothing that Replayer::keep_since() asks for.
+  static std::unique_ptr<LiveMove> from_start(Communicator& communicator,
+                                              std::shared_ptr<const SpikesSinceStart> spikes,
+                                              const Placement& from, const Placement& to);
   ~LiveMove();
-
-  /// For a move from_start(), alike on all processes. It has then arrived.
-  void lead_to(const Placement& to);
-  /// Of this process's spikes. The replay brings those to every other.
-  std::uint64_t logged_bytes() const;
 
   /// After each further advance(), with Replayer::fired().
   void add(std::span<const Spike> fired);
@@ -44,8 +60,8 @@ class LiveMove {
   void set_aside(Simulation& simulation, Step step);
   /// In place of that, if the application keeps the replayable state of the sources that stay by itself.
   void stop_at(Step step);
-  /// Collective, in the next connect(). Gives the move back if all processes have one that
-  /// leads to `placement`.
+  /// Collective, in the next connect(). Gives the move back if all processes have one that leads to
+  /// `placement`.
   static std::unique_ptr<LiveMove> confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,
                                            const Placement& placement);
 

@@ -1,6 +1,8 @@
 // Engines that go through some placements, by one LiveMove after another.
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include "simulator/engine/engine.hpp"
 #include "spikemux/live_move.hpp"
 
@@ -12,13 +14,12 @@ class MovingEngine final : public Simulation, public RunObserver {
       : model_(model), communicator_(communicator), workers_(workers), options_(std::move(options)) {}
 
   /// For the next run(). It stops `steps` after the move has begun, or later if that has not arrived.
-  void plan_move(Placement to, Step at, Step steps) {
+  void plan_move(Placement to, Step at, Step steps, bool is_from_start) {
+    is_from_start_ = is_from_start;
     to_ = std::move(to);
     begins_at_ = at;
     stops_at_ = at + steps;
   }
-  /// The first move then sends nothing.
-  void log_from_start() { logs_from_start_ = true; }
   /// After that stop.
   void go_on(Step step, bool keeps_rows) {
     if (keeps_rows && options_.moved->block_size() > 1) {
@@ -37,12 +38,13 @@ class MovingEngine final : public Simulation, public RunObserver {
     move_ = LiveMove::confirm(communicator_, std::move(move_), *options_.moved);
     if (!engine_) engine_.emplace(model_, communicator_, workers_, options_, std::move(former_));
     is_moving_ = false;
+    if (spikes_) spikes_->go_on_with(*options_.moved);
     return engine_->connect();
   }
   std::optional<Placement> placement() const override { return options_.moved; }
   void reset() override {
     engine_->reset();
-    if (logs_from_start_) early_ = LiveMove::from_start(communicator_, *engine_, *options_.moved);
+    spikes_ = std::make_shared<SpikesSinceStart>(*options_.moved, communicator_.rank());
   }
   void load(Step step, ItemReader& items) override { engine_->load(step, items); }
   void save(ItemWriter& items) override { engine_->save(items); }
@@ -55,12 +57,12 @@ class MovingEngine final : public Simulation, public RunObserver {
     if (!is_moving_ || interval.last < stops_at_ || !move_->has_arrived()) ballot.any |= under_way;
     const Ballot tally = engine_->advance(interval, ballot, record);
     if (is_moving_) move_->add(replayer()->fired());
-    if (early_) early_->add(replayer()->fired());
+    EXPECT_TRUE(spikes_->add(interval, replayer()->fired()));
     if ((tally.any & under_way) == 0) stops_ = true;
     if (to_ && interval.last == begins_at_) {
-      if (early_) early_->lead_to(*to_);
-      move_ = early_ ? std::move(early_)
-                     : LiveMove::begin(communicator_, *engine_, interval.last, *options_.moved, *to_, true);
+      move_ = is_from_start_
+                  ? LiveMove::from_start(communicator_, spikes_, *options_.moved, *to_)
+                  : LiveMove::begin(communicator_, *engine_, interval.last, *options_.moved, *to_, true);
       is_moving_ = true;
     }
     return tally;
@@ -81,9 +83,9 @@ class MovingEngine final : public Simulation, public RunObserver {
   Step stops_at_ = 0;
   bool is_moving_ = false;
   bool stops_ = false;
-  bool logs_from_start_ = false;
+  bool is_from_start_ = false;
   FormerRows former_;
-  std::unique_ptr<LiveMove> early_;
+  std::shared_ptr<SpikesSinceStart> spikes_;
   std::unique_ptr<LiveMove> move_;
 };
 

@@ -6,6 +6,7 @@
 #include "engine/harness.hpp"
 #include "engine/moving_engine.hpp"
 #include "simulator/dynamics/learning/modulation.hpp"
+#include "simulator/dynamics/learning/normalizer.hpp"
 #include "simulator/dynamics/learning/synapses.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/numerics/vector_targets.hpp"
@@ -422,14 +423,14 @@ TEST_P(ReplayingRules, ReplaysOnlyWhatALiveMoveHasBrought) {
                           .slices_at_once = 13}};
       Step step = 0;
       Step to_replay = 0;
-      if (each.is_from_start) host.log_from_start();
       for (std::size_t next = 1; next < owners.size(); ++next) {
         const Step begin = step + 300;
-        host.plan_move(placement(next), begin, 500);
+        const bool is_from_start = each.is_from_start && next != 2 && !has_normalization(model);
+        host.plan_move(placement(next), begin, 500, is_from_start);
         const RunResult result = run(host, communicator, *disk, options, host);
         EXPECT_EQ(result.replayed_steps, to_replay);
         host.go_on(step = result.last_step, communicator.rank() != next % 3);
-        to_replay = each.is_from_start && next == 1 ? step : step - begin;
+        to_replay = is_from_start ? step : step - begin;
       }
       end = options.last_step = step + 100;
       EXPECT_EQ(run(host, communicator, *disk, options, host).replayed_steps, to_replay);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/moving/spikes_since_start.hpp"
 
 namespace spikemux {
 
@@ -53,11 +54,30 @@ void LiveMove::Impl::give_up() {
   present_.reset();
 }
 
+std::vector<const SpikeLog*> LiveMove::Impl::logs() const {
+  if (!since_start_) return {&log_};
+  std::vector<const SpikeLog*> all;
+  for (const SpikeLog& log : since_start_->impl_->logs) all.push_back(&log);
+  return all;
+}
+
 Step LiveMove::Impl::restore(Replayer& host, ItemReader& end) {
   const Step step = stopped_at_.value();
-  LogGatherer gatherer(communicator_, log_, {copied_at_, step});
-  gatherer.keep_only([&](SourceId source) { return host.listens_to(source); });
-  Past past{step, copied_at_, base_ ? &*base_ : nullptr, [&] { return gatherer.next(); }};
+  const std::vector<const SpikeLog*> all = logs();
+  std::size_t begun = 0;
+  std::optional<LogGatherer> gatherer;
+  const auto next_spikes = [&]() -> const SpikeTrains* {
+    for (;;) {
+      if (const SpikeTrains* trains = gatherer ? gatherer->next() : nullptr) return trains;
+      if (begun == all.size()) return nullptr;
+      const SpikeLog& log = *all[begun++];
+      const StepRange steps{log.anchor(), begun < all.size() ? all[begun]->anchor() : step};
+      if (steps.empty()) continue;
+      gatherer.emplace(communicator_, log, steps);
+      gatherer->keep_only([&](SourceId source) { return host.listens_to(source); });
+    }
+  };
+  Past past{step, copied_at_, base_ ? &*base_ : nullptr, next_spikes};
   past.end = &end;
   past.has_stayed = [this](SourceId source) { return has_stayed(source); };
   past.present = present_ ? &*present_ : nullptr;
@@ -80,22 +100,17 @@ std::unique_ptr<LiveMove> LiveMove::begin(Communicator& communicator, Simulation
   return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
 }
 
-std::unique_ptr<LiveMove> LiveMove::from_start(Communicator& communicator, Simulation& simulation,
-                                               const Placement& from) {
-  if (simulation.replayer() == nullptr) throw UsageError("a live move needs a Replayer");
-  auto impl = std::make_unique<Impl>(communicator, 0, from, from);
-  simulation.replayer()->keep_also_since(0);
+std::unique_ptr<LiveMove> LiveMove::from_start(Communicator& communicator,
+                                               std::shared_ptr<const SpikesSinceStart> spikes,
+                                               const Placement& from, const Placement& to) {
+  auto impl = std::make_unique<Impl>(communicator, 0, from, to);
+  impl->since_start_ = std::move(spikes);
   return std::unique_ptr<LiveMove>(new LiveMove(std::move(impl)));
 }
 
-void LiveMove::lead_to(const Placement& to) {
-  if (impl_->base_) throw UsageError("only a move from the start can be given its placement");
-  impl_->to_ = to;
+void LiveMove::add(std::span<const Spike> fired) {
+  if (!impl_->since_start_) impl_->log_.add(fired);
 }
-
-std::uint64_t LiveMove::logged_bytes() const { return impl_->log_.bytes(); }
-
-void LiveMove::add(std::span<const Spike> fired) { impl_->log_.add(fired); }
 
 bool LiveMove::has_arrived() const {
   if (!impl_->is_done_) return false;
@@ -107,13 +122,15 @@ void LiveMove::end_sending() { impl_->end_sending(); }
 
 void LiveMove::set_aside(Simulation& simulation, Step step) {
   Impl& own = *impl_;
-  if (!has_arrived()) return;
-  simulation.save(own.present_.emplace(own.to_, own.communicator_.rank()));
-  own.stopped_at_ = step;
+  if (has_arrived()) simulation.save(own.present_.emplace(own.to_, own.communicator_.rank()));
+  stop_at(step);
 }
 
 void LiveMove::stop_at(Step step) {
-  if (has_arrived()) impl_->stopped_at_ = step;
+  if (!has_arrived()) return;
+  if (impl_->since_start_ && impl_->since_start_->impl_->last != step)
+    throw UsageError("a move from the start lacks some of the spikes");
+  impl_->stopped_at_ = step;
 }
 
 std::unique_ptr<LiveMove> LiveMove::confirm(Communicator& communicator, std::unique_ptr<LiveMove> move,

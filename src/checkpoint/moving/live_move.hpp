@@ -30,6 +30,8 @@ class LiveMove::Impl {
 
   void copy_and_send(Simulation& simulation);
   void end_sending();
+  /// Those that have the spikes after `copied_at_`, in turn.
+  std::vector<const checkpoint::SpikeLog*> logs() const;
   bool has_stayed(SourceId source) const { return from_.rank_of(source) == to_.rank_of(source); }
 
   Communicator& communicator_;
@@ -39,6 +41,7 @@ class LiveMove::Impl {
   checkpoint::SourcesByPeer takers_;
   checkpoint::SourcesByPeer givers_;
   checkpoint::SpikeLog log_;
+  std::shared_ptr<const SpikesSinceStart> since_start_;  // in its place, if nothing is sent
   /// At `copied_at_`: whole items of those that arrive, and items without slices of those that stay.
   std::optional<checkpoint::HeldItems> base_;
   std::optional<checkpoint::HeldItems> leaving_;

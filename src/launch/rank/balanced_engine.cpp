@@ -114,7 +114,7 @@ Digest BalancedEngine::connect() {
   next_.reset();
   is_moving_ = false;
   move_times_.on_connect();
-  from_start_.reset();
+  if (since_start_) since_start_->go_on_with(dealt);
   if (rebuilds) build(std::move(wanted));
   if (leaves_weights_in_rows_ && !engine_->has_former_rows()) leaving_.reset();
   if (balances_) arriving_ = LiveMove::confirm(communicator_, std::move(leaving_), dealt);
@@ -152,9 +152,9 @@ std::optional<Placement> BalancedEngine::placement() const {
 
 void BalancedEngine::reset() {
   engine_->reset();
-  // Every checkpoint would have to hold the factors of all rounds of normalization.
+  // The factors of past rounds of normalization are not kept.
   if (replayer() != nullptr && can_move_alive(0, 0) && !sim::has_normalization(model()))
-    from_start_ = LiveMove::from_start(communicator_, *engine_, engine_->own_placement());
+    since_start_ = std::make_shared<SpikesSinceStart>(engine_->own_placement(), communicator_.rank());
 }
 
 void BalancedEngine::load(Step step, ItemReader& items) {
@@ -262,6 +262,7 @@ void BalancedEngine::retire_engine() {
   if (!engine_) return;
   if (leaving_) leaves_weights_in_rows_ ? leaving_->stop_at(step_) : leaving_->set_aside(*engine_, step_);
   add_times_and_counts(earlier_, engine_->stats());
+  if (since_start_) earlier_replay_s_ = replay_s_of_a_share();
   if (keeps_rows()) former_rows_ = engine_->leave_rows();
   engine_.reset();
 }
@@ -310,7 +311,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   const Ballot tally = next_ || is_moving_              ? advance_beside_move(interval, ballot, record)
                        : judge_ && !monitor_.is_ahead() ? advance_and_judge(interval, ballot, record)
                                                         : engine_->advance(interval, ballot, record);
-  if (from_start_) from_start_->add(replayer()->fired());
+  if (since_start_ && !since_start_->add(interval, replayer()->fired())) since_start_.reset();
   if (move_times_.stands()) end_move(was_live);
   if (const sim::Vitals* vitals = engine_->take_vitals()) monitor_.on_vitals(*vitals, model());
   return tally;
@@ -334,11 +335,9 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
 void BalancedEngine::end_period() {
   const TimePoint now = Clock::now();
   const PeriodStart start = *std::exchange(period_, PeriodStart{now});
-  // No move gains more from it than one that spreads all of this rank's neurons over the others.
-  const Rank ranks = communicator_.size();
-  if (from_start_ && !WeightCosts(*replayer(), *from_start_, ranks, {1, 1.0 / ranks}).favour_replay())
-    from_start_.reset();
-  const MoveCost guessed{guessed_cost_.lost_s, from_start_ ? 0 : guessed_cost_.sending_s};
+  // No move gains more from them than one that spreads a whole share over all others.
+  if (since_start_ && !costs_of({1, 1.0 / communicator_.size()}).favour_replay()) since_start_.reset();
+  const MoveCost guessed{guessed_cost_.lost_s, since_start_ ? 0 : guessed_cost_.sending_s};
   Bytes own;
   ByteWriter writer(own);
   writer.put(MoveJudge::Figures{to_seconds(now - start.time), largest_share_, guessed,
@@ -402,25 +401,36 @@ void BalancedEngine::begin_move(MoveJudge::Move move) {
   const Turnover turnover = Turnover::between(from, to, communicator_.rank());
   const double share = std::max(own_share_in(from), own_share_in(to));
   leaves_weights_in_rows_ = keeps_rows() && to.block_size() == from.block_size();
-  const double staying = leaves_weights_in_rows_ ? 0 : (1 - turnover.leaving) * own_share_in(from);
+  const double staying = leaves_weights_in_rows_ ? 0 : own_share_in(from) - turnover.leaving;
   if (should_replay_arrivals(turnover, can_move_alive(share, staying))) {
-    leaving_ = std::move(from_start_);
-    leaving_->add(replayer()->fired());
-    leaving_->lead_to(to);
+    leaving_ = LiveMove::from_start(communicator_, since_start_, from, to);
     return ask_for_stop();
   }
-  from_start_.reset();
-  const double moving = (turnover.leaving + turnover.arriving) * own_share_in(from);
+  const double moving = turnover.leaving + turnover.arriving;
   leaving_ =
       LiveMove::begin(communicator_, *engine_, step_, from, to, can_move_alive(share, staying + moving));
   if (!leaving_) return ask_for_stop();
   if (speaks()) monitor_.on_notice("sending learned weights ahead, to balance the load");
 }
 
+double BalancedEngine::replay_s_of_a_share() {
+  const double share = own_share_in(engine_->own_placement());
+  return earlier_replay_s_ + (share > 0 ? to_seconds(replayer()->replay_time().value()) / share : 0);
+}
+
+WeightCosts BalancedEngine::costs_of(const Turnover& turnover) {
+  const double share = own_share_in(engine_->own_placement());
+  const double weight_bytes = share > 0 ? static_cast<double>(replayer()->replayable_bytes()) / share : 0;
+  const auto spike_bytes = static_cast<double>(since_start_->bytes() * communicator_.size());
+  return {.sending_s = turnover.leaving * weight_bytes * sending_s_per_byte,
+          .replay_s = turnover.arriving * replay_s_of_a_share() + spike_bytes * sending_s_per_byte};
+}
+
 bool BalancedEngine::should_replay_arrivals(const Turnover& turnover, bool has_memory) {
-  if (all_reduce(communicator_, Channel::main, {from_start_ && has_memory ? 1U : 0U}, Reduction::min)[0] == 0)
+  if (all_reduce(communicator_, Channel::main, {since_start_ && has_memory ? 1U : 0U}, Reduction::min)[0] ==
+      0)
     return false;
-  WeightCosts costs(*replayer(), *from_start_, communicator_.size(), turnover);
+  WeightCosts costs = costs_of(turnover);
   costs.take_worst(communicator_);
   return costs.favour_replay();
 }

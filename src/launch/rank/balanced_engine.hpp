@@ -94,6 +94,9 @@ class BalancedEngine final : public PortionedSimulation {
   void end_move(bool was_live);
   /// For such a share on this rank, if it holds the weights of some of that a second time.
   bool can_move_alive(double share, double held_twice) const;
+  /// Both only with `since_start_`.
+  double replay_s_of_a_share();
+  WeightCosts costs_of(const Turnover& turnover);
   /// Collective. From step 0, in place of sending their weights.
   bool should_replay_arrivals(const Turnover& turnover, bool has_memory);
   double own_share_in(const Placement& placement) const;
@@ -134,14 +137,15 @@ class BalancedEngine final : public PortionedSimulation {
   std::optional<MoveJudge> judge_;  // while a move may be decided
   std::optional<PeriodStart> period_;
   std::optional<OwnTimes> own_times_;
-  Duration advancing_{};                  // in advance_and_judge()
-  std::optional<NumberedShares> next_;    // until their weights have arrived
-  std::unique_ptr<LiveMove> from_start_;  // until a move begins, or could not gain from it
-  bool leaves_weights_in_rows_ = false;   // of the last move, for the neurons that stay
-  std::unique_ptr<LiveMove> leaving_;     // that this epoch has begun
-  std::unique_ptr<LiveMove> arriving_;    // that has led to this epoch, until its first interval
-  bool is_moving_ = false;                // the stop has been asked for
-  Step step_ = 0;                         // the last that was advanced
+  Duration advancing_{};                           // in advance_and_judge()
+  std::optional<NumberedShares> next_;             // until their weights have arrived
+  std::shared_ptr<SpikesSinceStart> since_start_;  // while a move might gain from them
+  double earlier_replay_s_ = 0;                    // for a share of 1, of the steps of earlier engines
+  bool leaves_weights_in_rows_ = false;            // of the last move, for the neurons that stay
+  std::unique_ptr<LiveMove> leaving_;              // that this epoch has begun
+  std::unique_ptr<LiveMove> arriving_;             // that has led to this epoch, until its first interval
+  bool is_moving_ = false;                         // the stop has been asked for
+  Step step_ = 0;                                  // the last that was advanced
   MoveTimes move_times_;
 };
 
