@@ -432,6 +432,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   if (next_log_) settle_sending(job.ends_run);
   if (forms_) {
     forms_->on_estimate(simulation_.replayer()->replay_time());
+    if (job.ends_run && simulation_.live_move() != nullptr) forms_->expect_to_go_on();
     form_ = forms_->choose(step_, *log_, job.ends_run, brief_bytes_);
   } else {
     form_ = Form::whole;

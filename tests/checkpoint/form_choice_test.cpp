@@ -498,6 +498,15 @@ TEST_F(Forms, CatchUpOnALongLogWithoutAWholeCheckpointThoughEachRunIsShort) {
   EXPECT_EQ(std::popcount(choice->chosen_slices()), 12);
 }
 
+TEST_F(Forms, LetNoMoveWaitForTheSlicesThatAreOwed) {
+  host.is_sliced = true;
+  step = 5000;
+  begin(8700);
+  choice->expect_to_go_on();
+  EXPECT_EQ(after(1s, true), brief);
+  EXPECT_EQ(choice->chosen_slices(), 0U);
+}
+
 TEST_F(Forms, ForeseeALongRecoveryFromSlowCopiesButNotFromAHiccup) {
   host.is_sliced = true;
   policy.slices_at_once = 8;

@@ -459,7 +459,7 @@ FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, Room room) co
   const Votes own{
       .log_bytes = log.bytes(),
       .replayable_bytes = replayable_bytes_,
-      .owed_width = bounds_recovery(policy_) ? width_of(owed) : 0,
+      .owed_width = bounds_recovery(policy_) && !goes_on_ ? width_of(owed) : 0,
       .cheap_width = cost <= Cadence::harmless_cost && room.for_whole_checkpoints
                          ? slice_count
                          : std::min(room.unowed_width, width_of(simulated_ * cheap_share(policy_) / cost)),

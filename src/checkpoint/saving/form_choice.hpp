@@ -44,6 +44,9 @@ class FormChoice {
   }
   /// Before each choose(), with Replayer::replay_time().
   void on_estimate(std::optional<Duration> replay_time) { replay_time_ = replay_time; }
+  /// Before the last choose(), if run() is to be called again at once. That can store the slices that are
+  /// owed while it simulates.
+  void expect_to_go_on() { goes_on_ = true; }
   /// Collective, once the checkpoint before is saved.
   Form choose(Step step, const SpikeLog& log, bool ends_run, std::uint64_t brief_bytes);
   /// Of the checkpoint that was chosen last.
@@ -146,6 +149,7 @@ class FormChoice {
   int count_for(const Votes& votes, int asked_width, bool ends_run) const;
 
   const Context& context_;
+  bool goes_on_ = false;
   const CheckpointPolicy& policy_;
   const std::uint64_t replayable_bytes_;
   const bool takes_slices_;
