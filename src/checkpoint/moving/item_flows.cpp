@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "checkpoint/epoch/streaming.hpp"
+#include "checkpoint/recovery/sending_pace.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -46,6 +47,8 @@ bool send_items(Communicator& communicator, const SourcesByPeer& takers, const H
   };
   bool is_whole = true;
   Bytes message;
+  SendingPace pace(communicator.scheduler());
+  pace.yield_to_spikes();
   in_turns(takers, [&](Flow& flow) {
     message.clear();
     if (gives_up) {
@@ -54,7 +57,8 @@ bool send_items(Communicator& communicator, const SourcesByPeer& takers, const H
     }
     for (; !flow.rest.empty() && message.size() < stream_chunk_bytes; flow.rest = flow.rest.subspan(1))
       ByteWriter(message).array(items.of(flow.rest.front()));
-    await_receipts(static_cast<std::size_t>(ChunkWindow::with_slices) - 1);
+    await_receipts(static_cast<std::size_t>(ChunkWindow::full_speed) - 1);
+    if (!message.empty()) pace.before_chunk();
     communicator.send(Channel::checkpoint, flow.peer, message);
     unconfirmed.push_back(flow.peer);
   });
