@@ -1,6 +1,7 @@
 #include "checkpoint/recovery/rewrite.hpp"
 
 #include <map>
+#include <set>
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/saving/commit.hpp"
@@ -8,7 +9,12 @@
 namespace spikemux::checkpoint {
 namespace {
 
+/// Of each sender. A receiver may have to hold what all send in a round.
 constexpr std::size_t round_bytes = 16 << 20;
+/// Few senders share so much, since their links are idle between the rounds.
+constexpr std::size_t shared_round_bytes = 128 << 20;
+constexpr std::size_t message_bytes = 256 << 10;
+constexpr std::uint64_t none = ~std::uint64_t{0};
 
 /// The items of several parts, with one of them open at a time.
 class Supply {
@@ -30,6 +36,13 @@ class Supply {
   std::pair<SourceId, ByteView> next() { return scan_->next(); }
   /// That of the next item.
   const SuppliedPart& file() const { return *file_; }
+  /// The other processes that have sources in it.
+  std::set<Rank> owners() const {
+    std::set<Rank> all;
+    for (const ItemEntry& entry : part_->index()) all.insert(context_.placement.rank_of(entry.id));
+    all.erase(context_.rank());
+    return all;
+  }
   /// The counts of the parts opened so far.
   const Counts& counts() const { return counts_; }
 
@@ -56,53 +69,121 @@ class Supply {
   Counts counts_;
 };
 
-/// Gives this process's own items to `take`, and returns a round's worth of the others'.
-std::vector<Parcel> next_parcels(const Context& context, Supply& supply, const ItemSink& take) {
-  std::map<Rank, Bytes> by_owner;
-  const std::size_t state = supply.has_more() ? supply.file().state : 0;
-  for (std::size_t bytes = 0; bytes < round_bytes && supply.has_more();) {
-    if (supply.file().state != state) break;  // A replay may be waiting for it.
-    const auto [id, item] = supply.next();
-    const Rank owner = context.placement.rank_of(id);
-    bytes += sizeof id + item.size();
-    if (owner != context.rank()) {
-      ByteWriter output(by_owner[owner]);
-      output.varint(supply.file().state);
-      output.put(id);
-      output.array(item);
-    } else if (!supply.file().leaves_own) {
-      take(supply.file().state, id, item);
+/// Where all processes stand before a round.
+struct Standing {
+  std::uint64_t state = none;  ///< The first that any still has items of.
+  std::uint64_t limit = none;  ///< See Pace.
+  std::uint64_t suppliers = 0;
+};
+
+Standing agree_on(Communicator& communicator, Channel channel, const Standing& own) {
+  return reduce_lists(communicator, channel, std::vector{own}, [](auto& total, const auto& other) {
+    const Standing& a = total.at(0);
+    const Standing& b = other.at(0);
+    total[0] = {std::min(a.state, b.state), std::min(a.limit, b.limit), a.suppliers + b.suppliers};
+  })[0];
+}
+
+/// One collective step of a sending. A process that `sends` has items, and takes those of one state.
+class Round {
+ public:
+  Round(const Context& context, Channel channel, Supply& supply, const ItemSink& take, bool sends)
+      : context_(context), channel_(channel), supply_(supply), take_(take), sends_(sends) {}
+
+  /// On the routes of a collective, which spare many senders a connection to each of many receivers.
+  void exchange() {
+    const std::size_t state = sends_ ? supply_.file().state : 0;
+    for (std::size_t bytes = 0;
+         sends_ && bytes < round_bytes && supply_.has_more() && supply_.file().state == state;)
+      bytes += pack_next();
+    std::vector<Parcel> parcels;
+    parcels.reserve(by_owner_.size());
+    for (auto& [owner, bytes] : by_owner_) parcels.push_back({owner, std::move(bytes)});
+    for (const Parcel& parcel : context_.communicator.all_to_all(channel_, std::move(parcels)))
+      unpack(parcel.bytes);
+  }
+
+  /// Straight to the owners, so that reading, sending and writing overlap. An empty message ends a flow.
+  void stream(std::size_t most_bytes) {
+    std::vector<Parcel> notices;
+    for (const Rank owner : sends_ ? supply_.owners() : std::set<Rank>())
+      notices.push_back({owner, Bytes(1)});
+    std::vector<Parcel> senders = context_.communicator.all_to_all(channel_, notices);
+    const SuppliedPart* const file = sends_ ? &supply_.file() : nullptr;
+    for (std::size_t bytes = 0, sent = 0;
+         sends_ && bytes < most_bytes && supply_.has_more() && &supply_.file() == file;) {
+      bytes += pack_next();
+      if (bytes - sent < message_bytes) continue;
+      send_packed();
+      sent = bytes;
+    }
+    send_packed();
+    for (const Parcel& notice : notices) context_.communicator.send(channel_, notice.peer, {});
+    while (!senders.empty()) {
+      std::erase_if(senders, [&](const Parcel& sender) {
+        const Bytes message = context_.communicator.receive(channel_, sender.peer);
+        unpack(message);
+        return message.empty();
+      });
     }
   }
-  std::vector<Parcel> parcels;
-  parcels.reserve(by_owner.size());
-  for (auto& [owner, bytes] : by_owner) parcels.push_back({owner, std::move(bytes)});
-  return parcels;
-}
+
+ private:
+  /// Gives an own item to `take_`. Returns the item's bytes.
+  std::size_t pack_next() {
+    const auto [id, item] = supply_.next();
+    if (const Rank owner = context_.placement.rank_of(id); owner != context_.rank()) {
+      ByteWriter output(by_owner_[owner]);
+      output.varint(supply_.file().state);
+      output.put(id);
+      output.array(item);
+    } else if (!supply_.file().leaves_own) {
+      take_(supply_.file().state, id, item);
+    }
+    return sizeof id + item.size();
+  }
+
+  void send_packed() {
+    for (const auto& [owner, bytes] : by_owner_) context_.communicator.send(channel_, owner, bytes);
+    by_owner_.clear();
+  }
+
+  void unpack(ByteView bytes) {
+    for (ByteReader input(bytes); !input.empty();) {
+      const std::size_t state = input.varint();
+      const auto id = input.get<SourceId>();
+      take_(state, id, input.view());
+    }
+  }
+
+  const Context& context_;
+  Channel channel_;
+  Supply& supply_;
+  const ItemSink& take_;
+  bool sends_;
+  std::map<Rank, Bytes> by_owner_;
+};
 
 }  // namespace
 
 Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supplied, const ItemSink& take,
                       Channel channel, const Pace& pace) {
-  constexpr std::uint64_t none = ~std::uint64_t{0};
-  Communicator& communicator = context.communicator;
   Supply supply(context, supplied);
   for (;;) {
     const std::uint64_t own = supply.has_more() ? supply.file().state : none;
-    const std::vector<std::uint64_t> least =
-        all_reduce(communicator, channel, {own, pace.limit ? pace.limit() : none}, Reduction::min);
-    if (least[0] == none) return supply.counts();
-    const bool is_held_up = least[0] >= least[1];
-    if (pace.on_progress) pace.on_progress(least[0], is_held_up);
+    const Standing all = agree_on(context.communicator, channel,
+                                  {own, pace.limit ? pace.limit() : none, own == none ? 0U : 1U});
+    if (all.state == none) return supply.counts();
+    const bool is_held_up = all.state >= all.limit;
+    if (pace.on_progress) pace.on_progress(all.state, is_held_up);
     if (is_held_up) continue;
-    std::vector<Parcel> parcels =
-        own < least[1] ? next_parcels(context, supply, take) : std::vector<Parcel>();
-    for (const Parcel& parcel : communicator.all_to_all(channel, std::move(parcels))) {
-      for (ByteReader input(parcel.bytes); !input.empty();) {
-        const std::size_t state = input.varint();
-        const auto id = input.get<SourceId>();
-        take(state, id, input.view());
-      }
+    Round round(context, channel, supply, take, own < all.limit);
+    // After a lost disk, one machine or a few have all that has to move.
+    if (all.suppliers * round_bytes > shared_round_bytes) {
+      round.exchange();
+    } else {
+      const bool do_most_only_receive = 3 * all.suppliers <= context.communicator.size();
+      round.stream(do_most_only_receive ? shared_round_bytes / all.suppliers : round_bytes);
     }
   }
 }
