@@ -79,7 +79,7 @@ class Mending {
         }
       }
     }
-    offer_parts(context_, std::move(all), &jobs_.pace());
+    offer_parts(context_, std::move(all), jobs_.pace());
   }
 
   void copy_on_one_site() {
@@ -124,7 +124,7 @@ class Mending {
       if (std::ranges::any_of(transfers, is_to_full_site)) {
         transfer_parts(context_, link, parts, transfers);
       } else {
-        found = offer_parts(context_, {{link, &parts, transfers}}, &jobs_.pace());
+        found = offer_parts(context_, {{link, &parts, transfers}}, jobs_.pace());
       }
       note_copies(nth, transfers, found);
       if (found.empty()) return;
@@ -139,7 +139,7 @@ class Mending {
       all.push_back({chain_.links[nth], &mended_links_[nth], plan_.transfers[nth]});
     if (std::ranges::all_of(plan_.transfers, &std::vector<Transfer>::empty)) return;
     if (plan_.waits_for_replay) await_replay();
-    const std::vector<Machine> found = offer_parts(context_, all, &jobs_.pace());
+    const std::vector<Machine> found = offer_parts(context_, all, jobs_.pace());
     for (std::size_t nth = 0; nth < links_.size(); ++nth) note_copies(nth, all[nth].transfers, found);
     if (!found.empty()) plan_without(found);
   }

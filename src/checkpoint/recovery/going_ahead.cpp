@@ -29,7 +29,6 @@ void go_ahead_of(SideJobs& jobs, const Context& context, const RecoveryOptions& 
                  const GoAhead& go_ahead) {
   const bool is_busy = !jobs.end_within(options.checkpoints.longest_wait_for_copies.value());
   if (!holds_anywhere(context.communicator, Channel::main, is_busy)) return;
-  jobs.pace().yield_to_spikes();
   go_ahead([&] { return jobs.have_ended(); });
 }
 
@@ -41,8 +40,8 @@ void work_beside_intervals(const Context& context, const StartingPoint& start, c
   beside.channel = checkpoint_channel;
   HeldNotices held;
   NoticesUnlessOvertaken notices(beside, held);
-  SideJobs jobs(context);
-  jobs.spawn([&] { work(beside, notices, &jobs.pace()); });
+  SideJobs jobs(context, true);
+  jobs.spawn([&] { work(beside, notices, jobs.pace()); });
   jobs.attempt([&] { go_ahead_of(jobs, context, options, go_ahead); });
   jobs.join();
   for (const std::string& text : held.texts) observer.on_notice(text);

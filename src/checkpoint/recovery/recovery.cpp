@@ -332,12 +332,13 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
   };
   const Chain chain = start.checkpoint ? start.checkpoint->chain : Chain();
   const std::span found_links = std::span(choice.replay.links).first(chain.links.size());
-  SideJobs jobs(context);
+  const bool goes_ahead = may_go_ahead(context, start, options);
+  SideJobs jobs(context, goes_ahead);
   if (std::vector<SegmentFile> files = record.own().put_off_files(); !files.empty())
     jobs.spawn([&, files = std::move(files)] { read_stripes(context, files, jobs); });
   MendedChain mended = mend_chain(context, jobs, chain, with_checks_unless(is_live, found_links),
                                   former_sites, restore_state, [&] {
-                                    if (may_go_ahead(context, start, options))
+                                    if (goes_ahead)
                                       go_ahead_of(jobs, context, options, go_ahead);
                                   });
   return {std::move(first), std::move(mended)};

@@ -1,5 +1,7 @@
 #include "checkpoint/recovery/rewrite.hpp"
 
+#include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -13,7 +15,10 @@ namespace {
 constexpr std::size_t round_bytes = 16 << 20;
 /// Few senders share so much, since their links are idle between the rounds.
 constexpr std::size_t shared_round_bytes = 128 << 20;
-constexpr std::size_t message_bytes = 256 << 10;
+constexpr std::size_t most_streams = shared_round_bytes / round_bytes;
+/// So much of a stream is under way, since the replay's messages queue behind it.
+constexpr std::size_t turn_bytes = 512 << 10;
+constexpr std::size_t turns_under_way = 6;
 constexpr std::uint64_t none = ~std::uint64_t{0};
 
 /// The items of several parts, with one of them open at a time.
@@ -74,13 +79,19 @@ struct Standing {
   std::uint64_t state = none;  ///< The first that any still has items of.
   std::uint64_t limit = none;  ///< See Pace.
   std::uint64_t suppliers = 0;
+  std::array<Rank, most_streams> ranks = {};  ///< Of those, if they are so few.
+
+  std::span<const Rank> few_suppliers() const { return std::span(ranks).first(suppliers <= most_streams ? suppliers : 0); }
 };
 
 Standing agree_on(Communicator& communicator, Channel channel, const Standing& own) {
   return reduce_lists(communicator, channel, std::vector{own}, [](auto& total, const auto& other) {
-    const Standing& a = total.at(0);
+    Standing& a = total.at(0);
     const Standing& b = other.at(0);
-    total[0] = {std::min(a.state, b.state), std::min(a.limit, b.limit), a.suppliers + b.suppliers};
+    a.state = std::min(a.state, b.state);
+    a.limit = std::min(a.limit, b.limit);
+    if (a.suppliers + b.suppliers <= most_streams) std::ranges::copy(b.few_suppliers(), a.ranks.begin() + a.suppliers);
+    a.suppliers += b.suppliers;
   })[0];
 }
 
@@ -103,27 +114,47 @@ class Round {
       unpack(parcel.bytes);
   }
 
-  /// Straight to the owners, so that reading, sending and writing overlap. An empty message ends a flow.
-  void stream(std::size_t most_bytes) {
+  /// Straight to the owners, so that reading, sending and writing overlap. In each turn, a supplier sends one
+  /// message to each of its owners, so none of those waits in vain. An owner confirms it, unless it is among the
+  /// `suppliers`, which receive only once they have sent. An empty message ends a flow.
+  void stream(std::span<const Rank> suppliers) {
+    Communicator& communicator = context_.communicator;
+    const auto confirms = [&](Rank rank) { return std::ranges::count(suppliers, rank) == 0; };
+    const std::set<Rank> owners = sends_ ? supply_.owners() : std::set<Rank>();
     std::vector<Parcel> notices;
-    for (const Rank owner : sends_ ? supply_.owners() : std::set<Rank>())
-      notices.push_back({owner, Bytes(1)});
-    std::vector<Parcel> senders = context_.communicator.all_to_all(channel_, notices);
+    for (const Rank owner : owners) notices.push_back({owner, Bytes(1)});
+    std::vector<Parcel> senders = communicator.all_to_all(channel_, std::move(notices));
+
+    const auto await_receipts = [&] {
+      for (const Rank owner : owners) {
+ if (confirms(owner)) communicator.receive(channel_, owner);
+ }
+    };
+    const bool do_most_confirm = 3 * suppliers.size() <= communicator.size();
+    const std::size_t most_turns = (do_most_confirm ? shared_round_bytes / suppliers.size() : round_bytes) / turn_bytes;
     const SuppliedPart* const file = sends_ ? &supply_.file() : nullptr;
-    for (std::size_t bytes = 0, sent = 0;
-         sends_ && bytes < most_bytes && supply_.has_more() && &supply_.file() == file;) {
-      bytes += pack_next();
-      if (bytes - sent < message_bytes) continue;
-      send_packed();
-      sent = bytes;
+    const auto has_more = [&] { return sends_ && supply_.has_more() && &supply_.file() == file; };
+    std::size_t turns = 0;
+    for (; turns < most_turns && has_more(); ++turns) {
+      for (std::size_t bytes = 0; bytes < turn_bytes && has_more();) bytes += pack_next();
+      if (turns >= turns_under_way) await_receipts();
+      for (const Rank owner : owners) {
+        Bytes& message = by_owner_[owner];
+        message.emplace_back();  // so that it is not empty
+        communicator.send(channel_, owner, message);
+        message.clear();
+      }
     }
-    send_packed();
-    for (const Parcel& notice : notices) context_.communicator.send(channel_, notice.peer, {});
+    for (const Rank owner : owners) communicator.send(channel_, owner, {});
+    for (turns = std::min(turns, turns_under_way); turns > 0; --turns) await_receipts();
+
     while (!senders.empty()) {
       std::erase_if(senders, [&](const Parcel& sender) {
-        const Bytes message = context_.communicator.receive(channel_, sender.peer);
-        unpack(message);
-        return message.empty();
+        const Bytes message = communicator.receive(channel_, sender.peer);
+        if (message.empty()) return true;
+        if (confirms(context_.rank())) communicator.send(channel_, sender.peer, {});
+        unpack(ByteView(message).first(message.size() - 1));
+        return false;
       });
     }
   }
@@ -141,11 +172,6 @@ class Round {
       take_(supply_.file().state, id, item);
     }
     return sizeof id + item.size();
-  }
-
-  void send_packed() {
-    for (const auto& [owner, bytes] : by_owner_) context_.communicator.send(channel_, owner, bytes);
-    by_owner_.clear();
   }
 
   void unpack(ByteView bytes) {
@@ -172,19 +198,14 @@ Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supp
   for (;;) {
     const std::uint64_t own = supply.has_more() ? supply.file().state : none;
     const Standing all = agree_on(context.communicator, channel,
-                                  {own, pace.limit ? pace.limit() : none, own == none ? 0U : 1U});
+                                  {own, pace.limit ? pace.limit() : none, own == none ? 0U : 1U, {context.rank()}});
     if (all.state == none) return supply.counts();
     const bool is_held_up = all.state >= all.limit;
     if (pace.on_progress) pace.on_progress(all.state, is_held_up);
     if (is_held_up) continue;
     Round round(context, channel, supply, take, own < all.limit);
     // After a lost disk, one machine or a few have all that has to move.
-    if (all.suppliers * round_bytes > shared_round_bytes) {
-      round.exchange();
-    } else {
-      const bool do_most_only_receive = 3 * all.suppliers <= context.communicator.size();
-      round.stream(do_most_only_receive ? shared_round_bytes / all.suppliers : round_bytes);
-    }
+    all.few_suppliers().empty() ? round.exchange() : round.stream(all.few_suppliers());
   }
 }
 

@@ -22,7 +22,7 @@ constexpr Duration longest_burst = 10ms;
 
 void SendingPace::before_chunk() {
   const TimePoint now = scheduler_.now();
-  if (!yields_ || !chunk_time_ || now >= next_probe_) return time_chunk(now);
+  if (!chunk_time_ || now >= next_probe_) return time_chunk(now);
   unpaced_chunks_ = 0;
   last_chunk_ = std::max(last_chunk_ + *chunk_time_ * 100 / used_percent, now - longest_burst);
   if (last_chunk_ > now) scheduler_.sleep(last_chunk_ - now);

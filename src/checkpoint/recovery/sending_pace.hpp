@@ -1,10 +1,9 @@
-// Keeps a recovery's copies just below the speed of the link, once spike frames share it.
+// Keeps a recovery's copies just below the speed of the link, which the replay and the spikes share.
 //
-// At full speed, each frame waits behind all chunks that are under way. A small window avoids that too, but
+// At full speed, each of their messages waits behind all chunks that are under way. A small window avoids that too, but
 // beside busy cores it leaves most of the link idle.
 #pragma once
 
-#include <atomic>
 #include <optional>
 
 #include "spikemux/scheduler.hpp"
@@ -15,9 +14,7 @@ class SendingPace {
  public:
   explicit SendingPace(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  /// From any task.
-  void yield_to_spikes() { yields_ = true; }
-  /// For the task that sends, before each chunk. May wait.
+  /// May wait.
   void before_chunk();
   void begin_file() { unpaced_chunks_ = 0; }
 
@@ -25,7 +22,6 @@ class SendingPace {
   void time_chunk(TimePoint now);
 
   Scheduler& scheduler_;
-  std::atomic<bool> yields_ = false;
   std::optional<Duration> chunk_time_;  // the least that the link has taken in a probe
   TimePoint next_probe_;
   TimePoint last_chunk_;              // when it was sent, or was due

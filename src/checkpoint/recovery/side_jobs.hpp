@@ -12,7 +12,8 @@ namespace spikemux::checkpoint {
 /// An error of one job ends the others, which may be waiting for peers. The first error counts.
 class SideJobs {
  public:
-  explicit SideJobs(const Context& context) : context_(context) {}
+  /// They `are_paced` if the run can do without their end for a while.
+  SideJobs(const Context& context, bool are_paced) : context_(context), are_paced_(are_paced) {}
 
   /// Runs it in a task. What it uses must live until join().
   void spawn(std::function<void()> job);
@@ -31,12 +32,14 @@ class SideJobs {
   bool end_within(Duration limit);
   void notify() { news_->notify(); }
 
-  SendingPace& pace() { return pace_; }
+  /// For the one task that sends. Null for full speed.
+  SendingPace* pace() { return are_paced_ ? &pace_ : nullptr; }
 
  private:
   void run(const std::function<void()>& job);
 
   const Context& context_;
+  const bool are_paced_;
   std::unique_ptr<Signal> news_ = context_.communicator.scheduler().make_signal();
   std::atomic<int> running_ = 0;
   SendingPace pace_{context_.communicator.scheduler()};

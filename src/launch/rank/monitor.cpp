@@ -137,7 +137,8 @@ void Monitor::on_interval(Interval /*interval*/) {
 void Monitor::on_vitals(const sim::Vitals& vitals, const sim::Model& model) {
   vitals_watch_.take(vitals, model);
   if (speaks_for_folder()) vitals_watch_.store(vitals);
-  if (vitals_watch_.has_run_away()) keep_stopping();
+  has_run_away_ = vitals_watch_.has_run_away();
+  if (has_run_away_) keep_stopping();
 }
 
 void Monitor::recall_vitals(Step step, Totals totals) {
@@ -291,7 +292,8 @@ void Monitor::give_up_if_stuck(const Liveness& liveness) {
                  name_ranks(status_.status().waiting_for, communicator_.machines()));
   }
   Outcome outcome;
-  if (!started_ && asked > patience_while_building) {
+  // A run that is ahead of its recovery would meet the same runaway at each resume.
+  if (!started_ && !has_run_away_ && asked > patience_while_building) {
     outcome = outcome_of(Interrupted("while building"));
   } else if (notes_.stop == Stop::urgent && absence > missing_for_good &&
              std::min(asked, liveness.waited) > patience_with_missing_ranks) {

@@ -131,6 +131,7 @@ class Monitor final : public RunObserver {
 
   std::atomic<bool> building_{false};
   std::atomic<bool> started_{false};
+  std::atomic<bool> has_run_away_{false};
   std::atomic<Step> first_step_{max_step};  // of the latest start
   std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};
