@@ -338,8 +338,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, RecoveryOp
     jobs.spawn([&, files = std::move(files)] { read_stripes(context, files, jobs); });
   MendedChain mended = mend_chain(context, jobs, chain, with_checks_unless(is_live, found_links),
                                   former_sites, restore_state, [&] {
-                                    if (goes_ahead)
-                                      go_ahead_of(jobs, context, options, go_ahead);
+                                    if (goes_ahead) go_ahead_of(jobs, context, options, go_ahead);
                                   });
   return {std::move(first), std::move(mended)};
 }

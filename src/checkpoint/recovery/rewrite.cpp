@@ -81,7 +81,9 @@ struct Standing {
   std::uint64_t suppliers = 0;
   std::array<Rank, most_streams> ranks = {};  ///< Of those, if they are so few.
 
-  std::span<const Rank> few_suppliers() const { return std::span(ranks).first(suppliers <= most_streams ? suppliers : 0); }
+  std::span<const Rank> few_suppliers() const {
+    return std::span(ranks).first(suppliers <= most_streams ? suppliers : 0);
+  }
 };
 
 Standing agree_on(Communicator& communicator, Channel channel, const Standing& own) {
@@ -90,7 +92,8 @@ Standing agree_on(Communicator& communicator, Channel channel, const Standing& o
     const Standing& b = other.at(0);
     a.state = std::min(a.state, b.state);
     a.limit = std::min(a.limit, b.limit);
-    if (a.suppliers + b.suppliers <= most_streams) std::ranges::copy(b.few_suppliers(), a.ranks.begin() + a.suppliers);
+    if (a.suppliers + b.suppliers <= most_streams)
+      std::ranges::copy(b.few_suppliers(), a.ranks.begin() + a.suppliers);
     a.suppliers += b.suppliers;
   })[0];
 }
@@ -115,8 +118,8 @@ class Round {
   }
 
   /// Straight to the owners, so that reading, sending and writing overlap. In each turn, a supplier sends one
-  /// message to each of its owners, so none of those waits in vain. An owner confirms it, unless it is among the
-  /// `suppliers`, which receive only once they have sent. An empty message ends a flow.
+  /// message to each of its owners, so none of those waits in vain. An owner confirms it, unless it is among
+  /// the `suppliers`, which receive only once they have sent. An empty message ends a flow.
   void stream(std::span<const Rank> suppliers) {
     Communicator& communicator = context_.communicator;
     const auto confirms = [&](Rank rank) { return std::ranges::count(suppliers, rank) == 0; };
@@ -127,11 +130,12 @@ class Round {
 
     const auto await_receipts = [&] {
       for (const Rank owner : owners) {
- if (confirms(owner)) communicator.receive(channel_, owner);
- }
+        if (confirms(owner)) communicator.receive(channel_, owner);
+      }
     };
     const bool do_most_confirm = 3 * suppliers.size() <= communicator.size();
-    const std::size_t most_turns = (do_most_confirm ? shared_round_bytes / suppliers.size() : round_bytes) / turn_bytes;
+    const std::size_t most_turns =
+        (do_most_confirm ? shared_round_bytes / suppliers.size() : round_bytes) / turn_bytes;
     const SuppliedPart* const file = sends_ ? &supply_.file() : nullptr;
     const auto has_more = [&] { return sends_ && supply_.has_more() && &supply_.file() == file; };
     std::size_t turns = 0;
@@ -197,8 +201,9 @@ Counts send_to_owners(const Context& context, std::span<const SuppliedPart> supp
   Supply supply(context, supplied);
   for (;;) {
     const std::uint64_t own = supply.has_more() ? supply.file().state : none;
-    const Standing all = agree_on(context.communicator, channel,
-                                  {own, pace.limit ? pace.limit() : none, own == none ? 0U : 1U, {context.rank()}});
+    const Standing all =
+        agree_on(context.communicator, channel,
+                 {own, pace.limit ? pace.limit() : none, own == none ? 0U : 1U, {context.rank()}});
     if (all.state == none) return supply.counts();
     const bool is_held_up = all.state >= all.limit;
     if (pace.on_progress) pace.on_progress(all.state, is_held_up);

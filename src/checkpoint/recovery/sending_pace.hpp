@@ -1,7 +1,7 @@
 // Keeps a recovery's copies just below the speed of the link, which the replay and the spikes share.
 //
-// At full speed, each of their messages waits behind all chunks that are under way. A small window avoids that too, but
-// beside busy cores it leaves most of the link idle.
+// At full speed, each of their messages waits behind all chunks that are under way. A small window avoids
+// that too, but beside busy cores it leaves most of the link idle.
 #pragma once
 
 #include <optional>
