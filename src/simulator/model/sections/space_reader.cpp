@@ -77,7 +77,7 @@ Crowding find_crowding(const Projection& projection, const Search& search, Targe
   double passed = 0;
   for (std::size_t i = 0; i < sample.targets.size(); ++i) {
     passed += sample.synapses[i];
-    crowding.targets.resize(static_cast<std::size_t>(passed * picks_a_synapse + 0.5), sample.targets[i]);
+    crowding.targets.resize(std::llround(passed * picks_a_synapse), sample.targets[i]);
   }
   return crowding;
 }
