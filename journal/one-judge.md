@@ -16,6 +16,7 @@ Every 1 to 3 s, all ranks gather their times, and each gives them to a `MoveJudg
   It fits shares to each rank's middle part, as far as the other parts bear that out. It moves if they would have repaid the move within the stretch, and gained in its first part, its last, and all but one of the rest.
 - **Young stretches,** of under 80 s, count as 30 s at most, and must gain 10%. After the first move, they count only a quarter.
 - **The budget.** All moves but the first take at most 5% of the wall time. A move's cost is its pause, and the steps that were lost beside its sending.
+  A move that has more to send than the last is expected to lose 0.4 of that time too. On 16 real machines, a sending that was guessed at 34 s took 76, and cost 18 s and a replay of 6.
 - **Patience.** A move that has not earned its cost, by the pace before and after, makes the next stretch count a quarter. Returns have a patience of their own, and need budget for their undoing.
 - **Cores.** On one machine, the same rule judges what other cores would save. On several, cores change only when neurons move.
 
@@ -44,7 +45,7 @@ These are all steps of ten minutes, over those of equal shares. The slow machine
 | 4 s, 1 s | 1.97 | | 1.00, 0.95 | 0.98, 0.945 |
 | 6 s, 0 s | 1.97 | 1.47 | 1.00, 0.948 | 1.01, 1.00 |
 | 10 s, 0 s | 1.95 | 1.46 | 0.97, 0.94 | 1.00, 0.98 |
-| 15 s, 40 s | 1.76 | 1.36 | 1.00, 1.00 | 1.00, 1.00 |
+| 15 s, 40 s | 1.75 | 1.34 | 1.00, 1.00 | 1.00, 1.00 |
 
 The figures below 0.95 are of a machine that recovers just as the first move ends. Then the others keep 5% more neurons until a return is due.
 

@@ -10,3 +10,4 @@ And the cost of a move is only the guess of `BalancedEngine::build`, which no me
 **Fix.** [One rule](../one-judge.md) takes the place of three. No stretch of under 15 s counts, and a difference must show at both of its ends. A measured move takes the place of the guess, and all but the first take at most 5% of the time.
 
 **Test.** `MoveJudge.ALoadOfSomeSecondsMovesNothingHoweverCheapAMoveSeems` was the expected failure, and now has loads that take turns too. `MovesButTheFirstTakeAtMostFivePercentWhateverWasGuessed` covers the cost.
+On real processes, the finder's load now gave 208,000 steps and no stop, as did `--shares equal --workers 1`. Release 0.11.0 moved twice, and did 189,000 (one run each).

@@ -24,8 +24,8 @@ constexpr double least_young_saving = 0.1;
 constexpr double least_telling_share = 0.5;
 /// This multiple of a rank's work makes a move a return.
 constexpr double least_return = 1.3;
-/// The part of its time that the sending of weights takes from the run beside it.
-constexpr double loss_by_sending = 0.15;
+/// What sending costs the run, with the copy before and the replay after, as a part of its guessed time.
+constexpr double loss_by_sending = 0.4;
 constexpr double patience_growth = 4;
 /// Beyond so many, older periods are merged.
 constexpr std::size_t most_periods = 64;

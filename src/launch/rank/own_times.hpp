@@ -22,10 +22,7 @@ class OwnTimes {
   template <class Total>
   void count(const Total& total) {
     if (++uncovered_ < stride_) return;
-    uncovered_ = 0;
-    const Duration now = total();
-    const Duration taken = now - std::exchange(total_, now);
-    samples_.push_back(static_cast<float>(to_seconds(std::max(taken, Duration()))));
+    add_sample(total());
     if (samples_.size() < most_samples_) return;
     for (std::size_t i = 0; i < most_samples_ / 2; ++i) samples_[i] = samples_[2 * i] + samples_[2 * i + 1];
     samples_.resize(most_samples_ / 2);
@@ -34,7 +31,7 @@ class OwnTimes {
 
   /// In seconds. It begins the next period.
   std::vector<float> take(Duration total) {
-    if (samples_.empty()) samples_.push_back(static_cast<float>(to_seconds(total - total_)));
+    if (samples_.empty()) add_sample(total);
     total_ = total;
     uncovered_ = 0;
     stride_ = std::max<std::uint64_t>(1, stride_ * samples_.size() / most_samples_);
@@ -42,6 +39,12 @@ class OwnTimes {
   }
 
  private:
+  void add_sample(Duration total) {
+    const Duration taken = total - std::exchange(total_, total);
+    samples_.push_back(static_cast<float>(to_seconds(std::max(taken, Duration()))));
+    uncovered_ = 0;
+  }
+
   /// Each rank gets those of all.
   static constexpr std::size_t most_of_all_ranks = 8192;
 

@@ -50,7 +50,7 @@ Shares shares_within(double time, std::span<const Capacity> ranks) {
   Shares shares;
   for (const Capacity& rank : ranks) {
     const double share = (time / rank.cost - fixed_work) / (1 - fixed_work);
-    shares.push_back(std::clamp(share, smallest_share, rank.largest_share));
+    shares.push_back(std::min(std::max(share, smallest_share), rank.largest_share));
   }
   return shares;
 }

@@ -22,7 +22,7 @@ struct LargestShare {
 /// What one rank can do.
 struct Capacity {
   double cost = 1;           ///< Its computing time with a share of 1, in a unit that all ranks use.
-  double largest_share = 1;  ///< That its memory allows. At least 1.
+  double largest_share = 1;  ///< That it may get.
 };
 
 /// What to expect of a rank before it has computed.
