@@ -123,7 +123,11 @@ class WeightLists {
   void count(bool is_sliced) {
     const bool shared = runs_.are_shared();
     const Worker lists = (shared ? runs_.readers() : 1) + (is_sliced ? 1 : 0);
-    earlier_.assign(lists, std::vector<std::uint32_t>(share_.neurons().size()));
+    const std::size_t positions = share_.neurons().size();
+    earlier_.resize(lists);
+    workers_.run([&](Worker worker) {  // Their pages are fresh, and each is a fault.
+      for (Worker list = worker; list < lists; list += workers_.size()) earlier_[list].resize(positions);
+    });
     for_each_reader([&](Worker reader) {
       const Worker list = shared ? reader + 1 : 1;
       if (list >= lists) return;
@@ -132,9 +136,13 @@ class WeightLists {
         for (std::size_t i = 0; i < piece.size; ++i) counts[piece.target(i)] += piece.doubles;
       });
     });
-    for (Worker reader = 1; reader < lists; ++reader) {
-      std::ranges::transform(earlier_[reader], earlier_[reader - 1], earlier_[reader].begin(), std::plus());
-    }
+    workers_.run([&](Worker worker) {
+      const std::size_t first = positions * worker / workers_.size(),
+                        end = positions * (worker + 1) / workers_.size();
+      for (Worker list = 1; list < lists; ++list) {
+        for (std::size_t at = first; at < end; ++at) earlier_[list][at] += earlier_[list - 1][at];
+      }
+    });
     if (is_sliced) lengths_ = earlier_.back();
   }
 
