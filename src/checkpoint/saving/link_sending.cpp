@@ -9,21 +9,17 @@ namespace spikemux::checkpoint {
 namespace {
 
 constexpr Duration round_time = std::chrono::milliseconds(250);
-/// The chunks that are under way should pass within this time.
-constexpr Duration longest_queue = std::chrono::milliseconds(16);
-constexpr auto least_window_bytes =
-    static_cast<std::uint64_t>(ChunkWindow::beside_spikes) * stream_chunk_bytes;
-constexpr auto most_window_bytes = static_cast<std::uint64_t>(ChunkWindow::with_slices) * stream_chunk_bytes;
-
 /// Of the period, so that a link is verified and synced before that ends.
 constexpr int percent_for_sending = 70;
-/// A lower pace would spare the spikes nothing, and keep the background tasks awake for longer.
-constexpr std::uint64_t speed_per_pace = 3;
-/// A round at full speed slows the simulation, so few links begin with one.
-constexpr std::uint64_t links_per_measurement = 4;
-/// At a pace, a spike frame waits for one chunk at most. Smaller ones take more calls.
-constexpr std::uint64_t chunks_per_second = 400;
-constexpr std::uint64_t least_chunk_bytes = 16 << 10;
+/// Of its path's speed. A lower pace would disturb the workers as much, and for longer.
+constexpr std::uint64_t percent_of_speed = 75;
+/// One of so many goes at full speed.
+constexpr std::uint64_t rounds_per_measurement = 12;
+/// At that pace, a spike frame waits for one chunk at most. Smaller ones would take more calls.
+constexpr Duration chunk_time = std::chrono::milliseconds(3);
+constexpr std::uint64_t least_chunk_bytes = 32 << 10;
+/// The chunks of a checkpoint that are under way should pass within this time.
+constexpr Duration longest_queue = std::chrono::milliseconds(16);
 
 std::uint64_t speed_of(std::uint64_t bytes, Duration time) {
   return 1 + static_cast<std::uint64_t>(static_cast<double>(bytes) / to_seconds(time));
@@ -34,42 +30,33 @@ Duration time_for(std::uint64_t bytes, std::uint64_t speed) {
                                               (static_cast<double>(bytes) / static_cast<double>(speed)));
 }
 
-/// For a path that is full.
-std::uint64_t window_bytes_for(std::uint64_t speed) {
-  const auto bytes = static_cast<std::uint64_t>(static_cast<double>(speed) * to_seconds(longest_queue));
-  return std::clamp(bytes, least_window_bytes, most_window_bytes);
+std::uint64_t bytes_in(Duration time, std::uint64_t speed) {
+  return static_cast<std::uint64_t>(static_cast<double>(speed) * to_seconds(time));
 }
 
-ChunkWindow window_of(std::uint64_t bytes, std::uint64_t chunk_bytes) {
-  constexpr std::uint64_t most_chunks = 16;
-  return static_cast<ChunkWindow>(std::min(bytes / chunk_bytes, most_chunks));
-}
-
-std::uint64_t chunk_bytes_at(std::uint64_t pace) {
-  return pace == 0
-             ? stream_chunk_bytes
-             : std::clamp<std::uint64_t>(pace / chunks_per_second, least_chunk_bytes, stream_chunk_bytes);
+ChunkWindow window_for(std::uint64_t speed) {
+  return static_cast<ChunkWindow>(std::clamp(bytes_in(longest_queue, speed) / stream_chunk_bytes,
+                                             static_cast<std::uint64_t>(ChunkWindow::beside_spikes),
+                                             static_cast<std::uint64_t>(ChunkWindow::with_slices)));
 }
 
 }  // namespace
 
 LinkSending::LinkSending(const Context& context, std::unique_ptr<PartWriter> part, const Chain& chain,
-                         CopyPaths& paths, Duration period)
+                         ChunkWindow window, Duration period)
     : context_(context),
       part_(std::move(part)),
       layout_(context.ring.layout_for(chain)),
       id_(chain.links.back().id),
-      paths_(paths),
-      wanted_by_(context.communicator.scheduler().now() + period * percent_for_sending / 100),
-      pace_(paths.links++ % links_per_measurement == 0 ? 0 : paths.bytes_per_second / speed_per_pace),
-      window_bytes_(most_window_bytes) {
-  part_->output().file().bypass_cache();  // The rounds then fill it bit by bit.
+      window_(window),
+      wanted_by_(context.communicator.scheduler().now() + period * percent_for_sending / 100) {
   part_->seal(header_of(context, *part_, {id_.step, id_.step}), context.run(), {}, {});
   begin_copy();
 }
 
 void LinkSending::begin_copy() {
   inflows_.clear();
+  rounds_ = speed_ = pace_ = 0;  // It takes another path.
   for (const Rank rank : layout_.copied_to(context_.rank(), nth_)) {
     copies_.emplace_back(context_.disk,
                          context_.folder_of(id_, StateKind::slices) / PartName{rank, true}.name());
@@ -80,7 +67,10 @@ void LinkSending::begin_copy() {
 
 std::uint64_t LinkSending::send_round(TimePoint began) {
   Scheduler& scheduler = context_.communicator.scheduler();
-  const std::uint64_t chunk_bytes = chunk_bytes_at(pace_);
+  const std::uint64_t chunk_bytes =
+      pace_ == 0
+          ? stream_chunk_bytes
+          : std::clamp<std::uint64_t>(bytes_in(chunk_time, speed_), least_chunk_bytes, stream_chunk_bytes);
   std::uint64_t bytes = 0;
   const auto next = [&](Bytes& chunk) {
     chunk.clear();
@@ -96,7 +86,7 @@ std::uint64_t LinkSending::send_round(TimePoint began) {
   };
   std::optional<Outflow> outflow;
   if (const auto holders = layout_.holders_for(context_.rank()); nth_ < holders.size())
-    outflow = {holders[nth_], next, window_of(window_bytes_, chunk_bytes)};
+    outflow = {holders[nth_], next, ChunkWindow::with_slices};
   std::vector<Inflow> inflows;
   inflows.reserve(inflows_.size());
   for (Inflow& each : inflows_) inflows.push_back({each.from, std::ref(each.take_chunk)});
@@ -114,30 +104,25 @@ void LinkSending::send_until(const std::function<bool()>& has_other_work) {
 
 bool LinkSending::end_round(TimePoint began, std::uint64_t bytes, bool has_other_work) {
   Scheduler& scheduler = context_.communicator.scheduler();
-  const Duration time = std::max(scheduler.now() - began, round_time);
-  const auto left = static_cast<std::uint64_t>(std::max(wanted_by_ - scheduler.now(), round_time).count());
-  const std::vector<std::uint64_t> most =
-      all_reduce(context_.communicator, checkpoint_channel,
-                 {unsent_, has_other_work ? 1U : 0U, unsent_ > 0 ? ~speed_of(bytes, time) : 0, left, bytes},
-                 Reduction::max);
-  const std::uint64_t unsent = most[0];
-  const std::uint64_t speed = ~most[2];
-  const Duration passed = scheduler.now() - began;
-  time_ += pace_ == 0 ? passed : std::min(passed, time_for(most[4], paths_.bytes_per_second));
-  if (unsent > 0) {
-    const bool is_full = pace_ == 0 || speed < pace_ / 4 * 3;
-    if (pace_ == 0) paths_.bytes_per_second /= 2;  // One round may have met a hiccup.
-    paths_.bytes_per_second = std::max(paths_.bytes_per_second, speed);
-    window_bytes_ = is_full ? window_bytes_for(speed) : most_window_bytes;
-    paths_.window =
-        window_of(window_bytes_for(is_full ? speed : paths_.bytes_per_second), stream_chunk_bytes);
-    largest_ = std::max(largest_, unsent);
-    const std::uint64_t needed =
-        speed_of(unsent + (layout_.copy_count() - nth_ - 1) * largest_, Duration(most[3]));
-    pace_ = std::max(needed, paths_.bytes_per_second / speed_per_pace);
+  const Duration time = scheduler.now() - began;
+  speed_ = std::max(speed_, speed_of(bytes, std::max(time, round_time)));
+  const Duration at_full_speed = pace_ == 0 ? time : std::min(time, time_for(bytes, speed_));
+  const Duration left = std::max(wanted_by_ - scheduler.now(), round_time);
+  const auto count_of = [](Duration span) { return static_cast<std::uint64_t>(span.count()); };
+  const std::vector<std::uint64_t> most = all_reduce(
+      context_.communicator, checkpoint_channel,
+      {unsent_, has_other_work ? 1U : 0U, unsent_ > 0 ? ~speed_ : 0, count_of(left), count_of(at_full_speed)},
+      Reduction::max);
+  time_ += Duration(most[4]);
+  if (most[0] > 0) {
+    window_ = window_for(~most[2]);
+    const std::uint64_t later = (layout_.copy_count() - nth_ - 1) * part_->sealed_bytes();
+    const std::uint64_t needed = speed_of(unsent_ + later, Duration(most[3]));
+    pace_ = ++rounds_ % rounds_per_measurement == 0 ? 0 : std::max(needed, speed_ * percent_of_speed / 100);
   } else {
+    const TimePoint sent = scheduler.now();
     ++nth_ < layout_.copy_count() ? begin_copy() : publish();
-    time_ += scheduler.now() - began - passed;
+    time_ += scheduler.now() - sent;
   }
   return most[1] != 0;
 }

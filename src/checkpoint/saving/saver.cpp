@@ -222,6 +222,7 @@ void Saver::send_link() {
     const std::lock_guard lock(mutex_);
     return !commits_.empty();
   });
+  window_ = sending_->window();
   if (!sending_->is_complete()) return;
   link_time_ = sending_->time();
   sent_step_ = sending_->id().step;
@@ -254,10 +255,10 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
-    const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : paths_.window;
+    const ChunkWindow beside = chain.empty() ? ChunkWindow::beside_spikes : window_;
     Copying copying{job.ends_run ? ChunkWindow::full_speed : beside};
     if (job.sends_link_apart) {
-      sending_.emplace(context_, std::move(job.link), job.chain, paths_, job.period);
+      sending_.emplace(context_, std::move(job.link), job.chain, window_, job.period);
     } else if (job.link) {
       Scheduler& scheduler = context_.communicator.scheduler();
       const TimePoint began = scheduler.now();

@@ -131,13 +131,13 @@ class Saver {
   std::atomic<Step> sent_step_ = 0;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
-  Step submitted_step_;                 // the simulation's
-  Counts packed_counts_;                // the packer's; without this epoch's totals
-  Step packed_step_;                    // the packer's
-  std::optional<LinkSending> sending_;  // the committer's
-  CopyPaths paths_;                     // the committer's
-  std::uint64_t part_bytes_ = 0;        // the committer's
-  Retention retention_;                 // the committer's
+  Step submitted_step_;                            // the simulation's
+  Counts packed_counts_;                           // the packer's; without this epoch's totals
+  Step packed_step_;                               // the packer's
+  std::optional<LinkSending> sending_;             // the committer's
+  ChunkWindow window_ = ChunkWindow::with_slices;  // the committer's
+  std::uint64_t part_bytes_ = 0;                   // the committer's
+  Retention retention_;                            // the committer's
 
   std::mutex mutex_;  // for the fields below
   std::deque<SaveJob> jobs_;
