@@ -48,7 +48,6 @@ bool send_items(Communicator& communicator, const SourcesByPeer& takers, const H
   bool is_whole = true;
   Bytes message;
   SendingPace pace(communicator.scheduler());
-  pace.yield_to_spikes();
   in_turns(takers, [&](Flow& flow) {
     message.clear();
     if (gives_up) {
