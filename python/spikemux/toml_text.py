@@ -16,6 +16,10 @@ COMMENT = "#"  # In a section, the text under this key becomes a comment.
 _QUOTER = json.JSONEncoder(ensure_ascii=False)
 
 
+class PlainText(str):
+    """It has no character to escape. To look for one would take longer than to make it."""
+
+
 def format_value(value: Any) -> str:
     if type(value) in (int, float):
         return repr(value)
@@ -23,6 +27,8 @@ def format_value(value: Any) -> str:
         return _QUOTER.encode(value) if kinds == {str} else repr(value)
     if type(value) is str:
         return _QUOTER.encode(value)
+    if type(value) is PlainText:
+        return f'"{value}"'
     if type(value) is np.ndarray and value.ndim == 1 and value.dtype == np.float64:
         return repr(value.tolist())
     if type(value) is not dict:

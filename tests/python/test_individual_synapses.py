@@ -6,8 +6,7 @@ import spikemux
 import spikemux.nest as nest
 from live_scripts import assert_equals_reference, no_program_is_left, start  # noqa: F401
 from spikemux.errors import InputError, UnsupportedError
-from spikemux.nest import kernel, listing
-from spikemux.nest.value_sections import _packed
+from spikemux.nest import kernel, listing, packing
 from spikemux.program import call
 
 RULES = {
@@ -174,8 +173,8 @@ def test_packed_arrays_mean_the_same_and_other_text_stays_text(tmp_path):
 
     plain, packed = network(duration=50), network(duration=50)
     for section in packed.document["synapse_values"][1::2]:
-        section |= {key: _packed(section[key]) for key in ("source", "target", "turn")}
-        section["params"] = {key: _packed(each) for key, each in section["params"].items()}
+        section |= {key: packing.packed(section[key]) for key in ("source", "target", "turn")}
+        section["params"] = {key: packing.packed(each) for key, each in section["params"].items()}
     assert digest(plain, "E") == digest(packed, "EE") == digest(packed, "packed: 0")
 
 

@@ -1,11 +1,14 @@
 """What a script does many times meets no limit, and takes no more room with each time."""
 
+import tomllib
+
 import numpy as np
 import pytest
 import spikemux.nest as nest
 from later_jobs import PRELUDE, assert_equal_runs, job, undisturbed
 from live_scripts import assert_equals_reference, no_program_is_left, start  # noqa: F401
 from spikemux.nest import kernel, listing, small_rules, type_values, wiring
+from spikemux.program import call
 
 
 @pytest.mark.parametrize(
@@ -104,9 +107,11 @@ nest.CopyModel("stdp_synapse", "watched", {{"weight_recorder": recorder}})
 nest.Connect(cells, cells, syn_spec="watched")
 generators = nest.Create("poisson_generator", 60, {{"rate": np.arange(60.0).tolist()}})
 nest.Connect(generators, cells)
+nest.Connect(many := nest.Create("iaf_psc_exp", 120), cells)
 for turn in range(120):
     recorder.set(origin=nest.biological_time, start=1.0, stop=4.0)
     generators[turn % 3].rate = 100.0 + turn
+    many.I_e = np.random.default_rng(turn).uniform(300, 900, len(many))
     nest.Simulate(5.0)
     print(recorder.n_events, recorder.events["weights"].sum(), flush=True)
     at(turn)
@@ -116,13 +121,28 @@ for turn in range(120):
 def test_a_new_window_takes_no_more_room_after_many(tmp_path):
     size = "print(os.path.getsize('kept/run-1/model/changes.log'), file=sys.stderr)"
     sizes = list(map(int, job(WINDOWS, tmp_path, dict.fromkeys((30, 60, 89, 119), size)).stderr.split()))
-    assert sizes[3] - sizes[2] < 1.05 * (sizes[1] - sizes[0])
+    assert sizes[3] - sizes[2] < 1.02 * (sizes[1] - sizes[0])
 
 
-def test_a_script_goes_on_with_orders_that_release_0_11_0_has_listed(tmp_path):
-    listing_all = "from spikemux.nest import orders; orders.SHORTEST_RUN = 1 << 30"
+def test_packed_values_are_the_very_numbers_for_a_branch(tmp_path):
+    start(tmp_path)
+    neurons, currents = nest.Create("iaf_psc_exp", 500), np.random.default_rng(1).uniform(300, 900, 500)
+    nest.Simulate(5.0)
+    neurons.I_e = currents
+    nest.Simulate(50.0)
+    nest.ResetKernel()
+    assert (tmp_path / "run-1/model/changes.log").stat().st_size < 13 * len(neurons)
+    call("branch", tmp_path / "run-1", "--out", tmp_path / "branch", "--duration", "60")
+    [population] = tomllib.loads((tmp_path / "branch/model/model.toml").read_text())["population"]
+    assert population["params"]["I_e"] == currents.tolist()
+
+
+def test_a_script_goes_on_with_the_long_lists_of_release_0_11_0(tmp_path):
+    listing_all = "from spikemux.nest import orders, packing\n"
+    listing_all += "orders.SHORTEST_RUN = packing.LONGEST_PLAIN_ARRAY = 1 << 30"
     assert job(WINDOWS, tmp_path, {"start": listing_all, 70: "sys.exit()"}).returncode == 0
-    assert b"recorder = [[" not in (tmp_path / "kept/run-1/model/changes.log").read_bytes()
+    log = (tmp_path / "kept/run-1/model/changes.log").read_bytes()
+    assert b"recorder = [[" not in log and b"packed" not in log
     assert job(WINDOWS, tmp_path).stdout == undisturbed(WINDOWS, tmp_path)
     assert_equal_runs(tmp_path / "kept", tmp_path / "good/kept")
     assert_equals_reference(tmp_path / "kept/run-1")

@@ -15,6 +15,7 @@ from .model_files import content
 from .neurons import state_of
 from .nodes import Nodes
 from .orders import NEW, Order, in_runs, keeps_all, with_runs
+from .packing import with_packed_values
 from .rewiring import rewiring_between
 from .settings import Settings
 from .stimuli import Section, signals
@@ -43,6 +44,8 @@ def edit_between(
             moved = (_order_of_gains if kind == "projection" else _order)(old[kind], new[kind])
             edit[kind] = [new[kind][at] for at, source in moved.items() if source == NEW]
             orders[kind] = with_runs(moved, len(new[kind]))
+    if is_brief:
+        edit["population"] = list(map(with_packed_values, edit["population"]))
     positions = {id(section): at for at, section in enumerate(old["synapse_values"])}
     orders["synapse_values"] = [positions.get(id(section), NEW) for section in new["synapse_values"]]
     edit["synapse_values"] = [each for each in new["synapse_values"] if id(each) not in positions]

@@ -21,6 +21,7 @@ from .errors import script_line
 from .listed_draws import END_OF_EDIT
 from .messages import ADVANCE, DONE, EDIT, Request
 from .orders import without_runs
+from .packing import unpacked
 
 HEAD, CHANGE, QUESTION, REPLY, END, LACK = range(6)
 PART = struct.Struct("<IIQ")
@@ -172,8 +173,9 @@ def _old_numbering(folder: Path) -> str:
 
 
 def _mean_the_same(stored: bytearray, edit: bytes) -> bool:
-    lines = _without_comments(stored)
-    return lines == _without_comments(edit) or lines == _without_comments(without_runs(edit))
+    if _without_comments(stored) == _without_comments(edit):
+        return True
+    return _without_comments(unpacked(bytes(stored))) == _without_comments(unpacked(without_runs(edit)))
 
 
 def _without_comments(text: bytes | bytearray) -> list[bytes]:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from base64 import b64encode
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -16,9 +15,9 @@ from ..toml_text import COMMENT
 from .links import pair_keys
 from .nodes import Ids
 from .overrides import id_ranges
+from .packing import packed
 
 MOST_ROWS_TO_EXTEND = 2000  # A loop over single connections needs few sections, and copies little.
-LONGEST_PLAIN_ARRAY = 100
 ROWS_PER_SECTION = 100  # A section costs about as much as so many rows.
 
 
@@ -28,14 +27,6 @@ def turns_of(pairs: NDArray[Any]) -> NDArray[Any]:
     ascending, turns = pairs[order], np.empty(len(order), np.int32)
     turns[order] = np.arange(len(order)) - ascending.searchsorted(ascending)
     return turns
-
-
-def _packed(numbers: NDArray[Any]) -> Any:
-    """As a model file takes a long array."""
-    if len(numbers) <= LONGEST_PLAIN_ARRAY:
-        return numbers
-    kind = np.dtype(float) if numbers.dtype.kind == "f" else np.min_scalar_type(numbers.max())
-    return f"packed:{kind.itemsize}:{b64encode(numbers.astype(kind.newbyteorder('<')).tobytes()).decode()}"
 
 
 @dataclass(frozen=True, eq=False)
@@ -108,10 +99,10 @@ class Section:
             return head | ends | {"params": self.values}
         rows = self._rows
         return head | {
-            "source": _packed(self.sources[rows]),
-            "target": _packed(self.targets[rows]),
-            "turn": _packed(self.turns[rows]) if self.turns.any() else None,
-            "params": {key: _packed(each[rows]) for key, each in self.values.items()},
+            "source": packed(self.sources[rows]),
+            "target": packed(self.targets[rows]),
+            "turn": packed(self.turns[rows]) if self.turns.any() else None,
+            "params": {key: packed(each[rows]) for key, each in self.values.items()},
         }
 
 

@@ -172,8 +172,7 @@ ChangedModel changed_model(const std::filesystem::path& copy, Step step) {
       note_range(largest.type, range_of_set_weight(largest.magnitude));
     }
     if (entry->kind != EntryKind::edit) continue;
-    toml::table edit = parse_document({reinterpret_cast<const char*>(entry->body.data()), entry->body.size()},
-                                      edit_name, {});
+    toml::table edit = parse_edit(entry->body);
     if (Rewiring rewiring(edit); !rewiring.is_empty()) {
       if (rewiring.adds_neurons()) note_recording();
       rewiring.apply(document);

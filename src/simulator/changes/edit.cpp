@@ -11,7 +11,6 @@
 #include "simulator/dynamics/input/learned_range.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/model/branches/branch_limits.hpp"
-#include "simulator/model/document/document.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections/gain.hpp"
 #include "simulator/model/sections/listed_draws.hpp"
@@ -122,7 +121,7 @@ std::optional<Model> read_rewiring(toml::table& edit, const Model& model) {
 
 struct Edit::Sections {
   Sections(const Model& unedited, ByteView text)
-      : root(parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {})),
+      : root(parse_edit(text)),
         rewired(read_rewiring(root, unedited)),
         model(rewired ? *rewired : unedited),
         old_types(unedited.synapse_types.size()),

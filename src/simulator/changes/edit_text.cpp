@@ -5,9 +5,34 @@
 #include <algorithm>
 #include <cstring>
 
+#include "simulator/model/document/document.hpp"
+#include "simulator/model/values/packed.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+void unpack_arrays(toml::table* keys) {
+  if (keys == nullptr) return;
+  for (auto&& [key, node] : *keys) {
+    if (!is_packed(node)) continue;
+    const std::vector<double> numbers = read_long_array({node, key.str()});
+    toml::array array;
+    array.reserve(numbers.size());
+    for (const double each : numbers) array.push_back(each);
+    keys->insert_or_assign(key, std::move(array));
+  }
+}
+
+}  // namespace
+
+toml::table parse_edit(ByteView text) {
+  toml::table edit = parse_document({reinterpret_cast<const char*>(text.data()), text.size()}, edit_name, {});
+  if (toml::array* populations = edit["population"].as_array()) {
+    for (toml::node& each : *populations) unpack_arrays(each.at_path("params").as_table());
+  }
+  return edit;
+}
 
 SectionOrder::SectionOrder(const Table& edit, std::string_view kind, std::size_t sections)
     : kind_(kind), sections_(sections) {

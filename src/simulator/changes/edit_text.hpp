@@ -6,11 +6,15 @@
 #include <algorithm>
 
 #include "simulator/model/values/fields.hpp"
+#include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
 
 /// An edit's name in messages.
 inline constexpr const char* edit_name = "the change";
+
+/// Its neurons' values may be packed, which this turns into arrays. Throws InputError.
+toml::table parse_edit(ByteView text);
 
 class SectionOrder {
  public:

@@ -211,7 +211,8 @@ void Session::inspect_folder() {
   saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
   begun_ = found_steps_.epoch;
   if (stored_ && stored_->run != 0) begun_ = std::max(begun_, recall_begun(folder, request_.host_options));
-  if (!stored_ || stored_->has_changes())
+  // A script itself says how its run goes on, and its log may be long.
+  if (!request_.is_served() && (!stored_ || stored_->has_changes()))
     course_ = Course::of(folder, stored_, saved_here_, group_.members > 1);
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
