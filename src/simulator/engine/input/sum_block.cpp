@@ -129,36 +129,21 @@ InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons, bool
   return rows;
 }
 
-bool SumBlock::have_further_digits(Cell first, Cell end) const {
-  std::uint64_t bits = 0;
-  for (std::size_t plane = 1; plane < grid_.planes(); ++plane) {
-    for (const double sum : doubles_.subspan(plane * plane_cells_ + first, end - first))
-      bits |= std::bit_cast<std::uint64_t>(sum);
-  }
-  return bits != 0;
-}
-
 std::size_t SumBlock::settle(Step step) {
   move_counts(step);
   if (fine_cells_.empty()) return grid_.planes();
   const Cell first = geometry_.row_of(step, false);
   const std::vector<Cell>& listed = fine_cells_[row_at(first)];
   if (grid_.adds_up_all()) return listed.empty() ? usual_planes_ : grid_.planes();
-  // Few cells have digits beyond the first plane's, and the others are in that form already.
   const bool was_dealt_out = !listed.empty();
   const SumGrid::Plane plane = grid_.sums().plane(0);
-  constexpr Cell cells_at_once = 32;
-  for (Cell from = first, last = first + 2 * geometry_.sign_cells; from < last; from += cells_at_once) {
-    const Cell end = std::min(last, from + cells_at_once);
-    if (are_multiples(doubles_.subspan(from, end - from), plane.quantum) &&
-        !(was_dealt_out && have_further_digits(from, end)))
-      continue;
-    for (Cell cell = from; cell < end; ++cell) {
-      const bool has_fine_digits = plane.part_of(doubles_[cell]) != doubles_[cell];
-      if (has_fine_digits) list_if_new(cell);
-      if (has_fine_digits || have_further_digits(cell, cell + 1))
-        grid_.sums().normalise(&doubles_[cell], plane_cells_);
-    }
+  if (!was_dealt_out &&
+      are_multiples(doubles_.subspan(first, std::size_t{2} * geometry_.sign_cells), plane.quantum))
+    return usual_planes_;
+  for (Cell cell = first, end = first + 2 * geometry_.sign_cells; cell < end; ++cell) {
+    const bool has_fine_digits = plane.part_of(doubles_[cell]) != doubles_[cell];
+    if (has_fine_digits) list_if_new(cell);
+    if (has_fine_digits || was_dealt_out) grid_.sums().normalise(&doubles_[cell], plane_cells_);
   }
   return listed.empty() ? usual_planes_ : grid_.planes();
 }

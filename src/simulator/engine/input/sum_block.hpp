@@ -137,8 +137,6 @@ class SumBlock {
   [[gnu::noinline]] void deal_out(Cell cell, double weight);
   /// Before a plane beyond the usual ones is changed.
   void list_if_new(Cell cell);
-  /// In any plane but the first.
-  bool have_further_digits(Cell first, Cell end) const;
   void add_up(Step step, std::span<const SourceId> neurons);
   std::uint32_t row_at(Cell cell) const { return cell / (2 * geometry_.sign_cells); }
   bool is_among(Interval steps, std::uint32_t row) const;
