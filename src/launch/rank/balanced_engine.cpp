@@ -322,12 +322,13 @@ Ballot BalancedEngine::advance_and_judge(Interval interval, Ballot ballot, std::
   if (!period_) {
     period_ = {now};
     own_times_.emplace(communicator_.size(), own_time());
-    workers_.begin_period({now, stats().wait_for_workers});
+    workers_.begin_period({now, times().wait_for_workers});
   }
   if (!is_period_over(now - period_->time, ++period_->intervals)) ballot.any |= not_yet;
   const Ballot tally = engine_->advance(interval, ballot, record);
   advancing_ += Clock::now() - now;
-  own_times_->count([this] { return own_time(); });
+  // Samples serve only to compare ranks.
+  if (communicator_.size() > 1) own_times_->count([this] { return own_time(); });
   if ((tally.any & not_yet) == 0) end_period();
   return tally;
 }
@@ -342,7 +343,7 @@ void BalancedEngine::end_period() {
   ByteWriter writer(own);
   writer.put(MoveJudge::Figures{to_seconds(now - start.time), largest_share_, guessed,
                                 std::exchange(measured_cost_, {}),
-                                workers_.end_period({now, stats().wait_for_workers})});
+                                workers_.end_period({now, times().wait_for_workers})});
   writer.array(own_times_->take(own_time()));
   MoveJudge::Period period{{}, {}, start.intervals};
   for (const Bytes& bytes : communicator_.all_gather(Channel::main, std::move(own))) {
@@ -465,12 +466,12 @@ Totals BalancedEngine::with_final_weights(Totals totals, Step step) {
 }
 
 Duration BalancedEngine::computed() const {
-  const sim::EngineStats stats = engine_->stats();
+  const sim::EngineStats stats = engine_->times();
   return stats.update + stats.deliver;
 }
 
 Duration BalancedEngine::own_time() const {
-  const sim::EngineStats all = stats();
+  const sim::EngineStats all = times();
   // A modulator's collective hides the waiting for other ranks in that for the workers.
   if (std::ranges::any_of(model().synapse_types,
                           [](const auto& type) { return type.transmitter.has_value(); }))
@@ -486,6 +487,12 @@ sim::EngineStats BalancedEngine::stats() const {
   sim::EngineStats stats = engine_->stats();
   add_times_and_counts(stats, earlier_);
   return stats;
+}
+
+sim::EngineStats BalancedEngine::times() const {
+  sim::EngineStats times = engine_->times();
+  add_times_and_counts(times, earlier_);
+  return times;
 }
 
 Duration BalancedEngine::compute_per_step() const { return computed() / std::max<std::uint64_t>(1, steps_); }

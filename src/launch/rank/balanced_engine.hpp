@@ -109,6 +109,8 @@ class BalancedEngine final : public PortionedSimulation {
   Duration computed() const;
   /// In all of advance_and_judge(), without what no share changes: the exchange, and waiting for other ranks.
   Duration own_time() const;
+  /// As stats(), but see Engine::times().
+  sim::EngineStats times() const;
   bool speaks() const;
 
   const Job& job_;

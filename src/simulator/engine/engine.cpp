@@ -171,7 +171,7 @@ class Engine::Impl final : public Replayer {
   /// journal/a-faster-replay.md has the measured ratios.
   std::optional<Duration> replay_time() const override {
     const bool has_declared_rule = std::ranges::any_of(model_.synapse_types, is_declared);
-    return has_declared_rule ? stats().deliver * 11 / 10 : stats().deliver * 3 / 5;
+    return has_declared_rule ? times().deliver * 11 / 10 : times().deliver * 3 / 5;
   }
   bool has_slices() const override { return true; }
   bool takes_shortcuts() const override { return true; }
@@ -347,14 +347,19 @@ class Engine::Impl final : public Replayer {
   }
 
   EngineStats stats() const {
+    EngineStats stats = times();
+    stats.synapses = network_.synapses();
+    stats.synapse_bytes = network_.bytes();
+    stats.neuron_bytes = neurons_.bytes() + input_.bytes() + late_rows_.bytes() +
+                         (expected_input_ ? expected_input_->bytes() : 0);
+    return stats;
+  }
+
+  EngineStats times() const {
     stop_idling();
     const Times& busiest =
         std::ranges::max(times_, {}, [](const Times& each) { return each.update + each.deliver; });
-    EngineStats stats{.synapses = network_.synapses(),
-                      .synapse_bytes = network_.bytes(),
-                      .neuron_bytes = neurons_.bytes() + input_.bytes() + late_rows_.bytes() +
-                                      (expected_input_ ? expected_input_->bytes() : 0),
-                      .update = busiest.update,
+    EngineStats stats{.update = busiest.update,
                       .deliver = busiest.deliver,
                       .sample = sample_time_,
                       .exchange = exchange_stats()};
@@ -692,6 +697,7 @@ Replayer* Engine::learning() const { return impl_->learns() ? impl_.get() : null
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
 const Vitals* Engine::take_vitals() { return impl_->take_vitals(); }
 EngineStats Engine::stats() const { return impl_->stats(); }
+EngineStats Engine::times() const { return impl_->times(); }
 void Engine::hold(Interval interval, std::vector<Spike>& fired) { impl_->hold(interval, fired); }
 Ballot Engine::pass(Interval interval, std::span<const Spike> fired, Ballot ballot) {
   return impl_->pass(interval, fired, ballot);

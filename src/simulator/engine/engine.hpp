@@ -139,6 +139,8 @@ class Engine final : public PortionedSimulation {
   std::optional<Digest> weights_digest(Step step) const;
 
   EngineStats stats() const;
+  /// Those without the engine's sizes, for which stats() goes through all neurons.
+  EngineStats times() const;
   /// Collective, after each advance(). Null unless a reading is due. It holds until the next call.
   const Vitals* take_vitals();
 
