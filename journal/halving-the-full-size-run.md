@@ -9,3 +9,7 @@ One machine cannot tell. The cost lies in tunnels that use the workers' cores, i
 
 Does the new judge move the right neurons on real machines, what does that move cost there, and which part of a save's pause is longer there than on one computer?
 The same sixteen machines answer that, with two of them stopped for 3 ms in every 5.
+
+## The third question
+
+Do early delivery and the cheaper saves gain on real machines, and does direct routing then beat the stages?
