@@ -13,3 +13,11 @@ The same sixteen machines answer that, with two of them stopped for 3 ms in ever
 ## The third question
 
 Do early delivery and the cheaper saves gain on real machines, and does direct routing then beat the stages?
+
+## The last questions
+
+1. Does the full-size run make twice the steps of 0.10.0 in ten minutes, on the same 64 machines, and where does its time go now?
+2. What does a machine cost that is lost with its disk after eight minutes?
+3. How near to the ideal pace does a run come with two of 16 machines at 40%, and what does saving take?
+
+The network of the first needs 650 GB of memory. The others need real links and disks at the target's load, so groups of 16 of the same machines answer them.
