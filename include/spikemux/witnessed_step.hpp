@@ -12,7 +12,8 @@ namespace spikemux {
 Step witnessed_step(WitnessName name, const decltype(WitnessOptions::open)& open = {});
 
 /// The witness that a pointer in one of the `candidates` has named for the run `id` after the epoch `known`.
-/// Of the options it uses only those and `pointer_key`. Throws WitnessAway if a folder cannot be read.
+/// Of the options it uses only those and `pointer_key`. Throws WitnessAway if a folder or its pointer cannot
+/// be read.
 std::optional<WitnessName> pointed_witness(const WitnessOptions& options, std::uint64_t id, Epoch known);
 
 }  // namespace spikemux

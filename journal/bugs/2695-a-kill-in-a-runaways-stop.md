@@ -7,7 +7,8 @@ If only a rank is killed, the run stops, but names no population. No spike is wr
 
 **Cause.** A reading empties the counts, and the verdict is only in the ranks' memory.
 
-**Fix.** Each checkpoint's totals hold the fastest population of the newest reading, whatever the limit is. Each load judges that reading again, unless it lies in a branch's origin, or the command has found a report from its time or later.
+**Fix.** Each checkpoint's totals hold the fastest population of the newest reading, whatever the limit is. Each epoch judges that reading again before its first interval, unless it lies in a branch's origin, or the command has found a report from its time or later.
 So the user hears of a runaway at least once, and a `resume` after that goes on. Measuring again at a loaded step would not do, since the stop's own save comes an interval later.
+The first fix did so in the load of a whole checkpoint, and a model that tested it found that brief ones pass that by.
 
 **Test.** `a_runaway_is_named_after_a_kill_in_its_stop` and `a_branch_does_not_stop_for_its_origins_runaway` in `tests/cli/results/test_vitals.py`.

@@ -96,16 +96,21 @@ std::optional<WitnessRecord> Custody::find_pointer(const std::string& given, con
     return std::pair(pointer.claim == options_.id, pointer.epoch);
   };
   for (const std::string& place : places) {
-    const WitnessName name{pointers_in(place), options_.witness.pointer_key};
-    // The given witness is waited for, and only where it counts.
-    const Testimony seen = place == given && inquiry.must_see_all() ? line_to(name).read(patience)
-                                                                    : look(name, inquiry, patience).seen;
-    if (seen.version && !seen.record && inquiry.must_see_all())
-      refuse_blind_start(fmt::format("a pointer to a witness in {} is damaged", name.address));
-    if (!seen.record || !seen.record->moved_to) continue;
-    const bool is_news =
-        seen.record->claim == options_.id ? seen.record->epoch > inquiry.stored_in : takes_any_run;
-    if (is_news && (!newest || rank(*seen.record) > rank(*newest))) newest = seen.record;
+    bool is_damaged = false;
+    bool is_intact = false;
+    for (const std::uint64_t key : keys_of_pointer(options_.witness.pointer_key)) {
+      const WitnessName name{pointers_in(place), key};
+      // The given witness is waited for, and only where it counts.
+      const Testimony seen = place == given && inquiry.must_see_all() ? line_to(name).read(patience)
+                                                                      : look(name, inquiry, patience).seen;
+      if (seen.version) (seen.record ? is_intact : is_damaged) = true;
+      if (!seen.record || !seen.record->moved_to) continue;
+      const bool is_news =
+          seen.record->claim == options_.id ? seen.record->epoch > inquiry.stored_in : takes_any_run;
+      if (is_news && (!newest || rank(*seen.record) > rank(*newest))) newest = seen.record;
+    }
+    if (is_damaged && !is_intact && inquiry.must_see_all())
+      refuse_blind_start(fmt::format("a pointer to a witness in {} is damaged", pointers_in(place)));
   }
   return newest;
 }
@@ -122,17 +127,21 @@ Custody::Source Custody::look(const WitnessName& name, const Inquiry& inquiry, P
 }
 
 void Custody::leave_pointers(Epoch epoch) {
-  const std::uint64_t key = options_.witness.pointer_key;
   const WitnessName own = name().value();
   // A record in the run's folder is removed with the run.
-  if (key == 0 || own.address == normal_address(options_.folder)) return;
-  const WitnessRecord pointer{.key = key, .claim = options_.id, .epoch = epoch, .moved_to = own};
+  if (options_.witness.pointer_key == 0 || own.address == normal_address(options_.folder)) return;
   Patience patience = this->patience();
-  while (!line_to({pointers_in(own.address), key}).point(patience, pointer, Duration::max())) continue;
+  const auto point = [&](const std::string& place, Duration limit) {
+    return std::ranges::all_of(keys_of_pointer(options_.witness.pointer_key), [&](std::uint64_t key) {
+      const WitnessRecord pointer{.key = key, .claim = options_.id, .epoch = epoch, .moved_to = own};
+      return line_to({pointers_in(place), key}).point(patience, pointer, limit);
+    });
+  };
+  while (!point(own.address, Duration::max())) continue;
   for (const Path& folder : options_.witness.pointer_places) {
     const std::string place = normal_address(folder);
     // A home folder may be read-only on the machines that compute.
-    if (place != own.address) line_to({pointers_in(place), key}).point(patience, pointer, longest_side_call);
+    if (place != own.address) point(place, longest_side_call);
   }
 }
 

@@ -2,6 +2,7 @@
 // await_witness_call() must follow each call that reaches a witness.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "checkpoint/witness/line.hpp"
@@ -91,6 +92,8 @@ class Custody {
 
 /// Users may share a place, and each must be able to write their own pointers.
 std::string pointers_in(const std::string& place);
+/// Each place has a pointer twice, since a start that cannot read it is refused.
+inline std::array<std::uint64_t, 2> keys_of_pointer(std::uint64_t key) { return {key, ~key}; }
 
 /// Throws InputError if this program cannot.
 std::unique_ptr<Witness> open_named(const WitnessOptions& options, const WitnessName& name);

@@ -20,12 +20,18 @@ std::optional<spikemux::WitnessName> spikemux::pointed_witness(const WitnessOpti
                                                                std::uint64_t id, Epoch known) {
   std::optional<WitnessName> newest;
   for (const Path& place : options.candidates) {
-    const auto entry = open_folder_witness(checkpoint::pointers_in(place), options.pointer_key)->look();
-    const auto pointer =
-        entry ? checkpoint::WitnessRecord::from_bytes(entry->content, options.pointer_key) : std::nullopt;
-    if (!pointer || !pointer->moved_to || pointer->claim != id || pointer->epoch <= known) continue;
-    known = pointer->epoch;
-    newest = pointer->moved_to;
+    const std::string folder = checkpoint::pointers_in(place);
+    bool is_damaged = false;
+    bool is_intact = false;
+    for (const std::uint64_t key : checkpoint::keys_of_pointer(options.pointer_key)) {
+      const auto entry = open_folder_witness(folder, key)->look();
+      const auto pointer = entry ? checkpoint::WitnessRecord::from_bytes(entry->content, key) : std::nullopt;
+      if (entry) (pointer ? is_intact : is_damaged) = true;
+      if (!pointer || !pointer->moved_to || pointer->claim != id || pointer->epoch <= known) continue;
+      known = pointer->epoch;
+      newest = pointer->moved_to;
+    }
+    if (is_damaged && !is_intact) throw WitnessAway("a pointer to a witness in " + folder + " is damaged");
   }
   return newest;
 }

@@ -92,6 +92,7 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, RankW
 Digest BalancedEngine::connect() {
   monitor_.on_join();
   final_digest_.reset();
+  is_new_epoch_ = true;
   // Only now, when all ranks are there to hear of it.
   if (!job_.misfit.empty()) throw Fault("without the evicted machines, " + job_.misfit);
   const TimePoint began = Clock::now();
@@ -160,7 +161,6 @@ void BalancedEngine::reset() {
 void BalancedEngine::load(Step step, ItemReader& items) {
   if (const auto& origin = job_.manifest.origin; origin && job_.manifest.origins_log && step == origin->step)
     require_same_changes(communicator_, step, items, job_.manifest.origins_log, origin->folder);
-  monitor_.recall_vitals(step, items.totals());
   if (!sim::BranchItems::are_needed(model(), step)) return engine_->load(step, items);
   sim::BranchItems changed(model(), placement().value(), communicator_, items);
   engine_->load(step, changed);
@@ -305,6 +305,7 @@ void BalancedEngine::rebuild(const std::function<void()>& edit) {
 
 Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   shards_.store();
+  if (std::exchange(is_new_epoch_, false)) monitor_.recall_vitals(*engine_);
   steps_ += interval.last - interval.first + 1;
   step_ = interval.last;
   const bool was_live = std::exchange(arriving_, {}) != nullptr;

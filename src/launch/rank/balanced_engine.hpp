@@ -130,6 +130,7 @@ class BalancedEngine final : public PortionedSimulation {
   MoveCost guessed_cost_;
   MoveCost measured_cost_;  // until the judge has it
 
+  bool is_new_epoch_ = false;           // until its first interval
   std::optional<Digest> final_digest_;  // of the weights, once this epoch has needed it
 
   KeptShards shards_;

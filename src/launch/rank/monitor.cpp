@@ -141,8 +141,8 @@ void Monitor::on_vitals(const sim::Vitals& vitals, const sim::Model& model) {
   if (has_run_away_) keep_stopping();
 }
 
-void Monitor::recall_vitals(Step step, Totals totals) {
-  vitals_watch_.recall(step, std::move(totals));
+void Monitor::recall_vitals(const sim::Engine& engine) {
+  vitals_watch_.recall(engine);
   if (vitals_watch_.has_run_away()) keep_stopping();
 }
 

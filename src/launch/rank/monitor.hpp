@@ -74,7 +74,7 @@ class Monitor final : public RunObserver {
 
   void on_vitals(const sim::Vitals& vitals, const sim::Model& model);
   /// Collective. See VitalsWatch::recall().
-  void recall_vitals(Step step, Totals totals);
+  void recall_vitals(const sim::Engine& engine);
 
   const VitalsWatch& vitals_watch() const { return vitals_watch_; }
   DiskWatch& disk_watch() { return disk_watch_; }

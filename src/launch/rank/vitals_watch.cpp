@@ -44,15 +44,11 @@ void VitalsWatch::take(const sim::Vitals& vitals, const sim::Model& model) {
   judge(sim::Fastest::of(vitals, model));
 }
 
-void VitalsWatch::recall(Step step, Totals totals) {
+void VitalsWatch::recall(const sim::Engine& engine) {
   if (!job_.settings.stop_above_hz) return;
-  using Meter = sim::VitalsMeter;
-  totals.resize(Meter::first_total + 1);
-  const Totals sums = all_reduce(communicator_, Channel::main, std::move(totals), Reduction::sum);
+  const sim::Fastest fastest = engine.fastest();
   const Step own_told = std::max(job_.reported_step, job_.manifest.origin.value_or(Origin()).step);
-  const std::uint64_t told = all_reduce(communicator_, Channel::main, {own_told}, Reduction::max)[0];
-  const std::uint64_t measured = step - sums[Meter::first_total];
-  if (measured > told) judge(sim::Fastest::from_bits(sums[Meter::total_fastest]));
+  if (fastest.step > all_reduce(communicator_, Channel::main, {own_told}, Reduction::max)[0]) judge(fastest);
 }
 
 void VitalsWatch::judge(sim::Fastest fastest) {

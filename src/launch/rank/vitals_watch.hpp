@@ -9,6 +9,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/status/vitals_file.hpp"
+#include "simulator/engine/engine.hpp"
 #include "simulator/engine/state/vitals_meter.hpp"
 
 namespace spikemux::launch {
@@ -22,9 +23,9 @@ class VitalsWatch {
   /// All ranks get the same.
   void take(const sim::Vitals& vitals, const sim::Model& model);
 
-  /// Collective, with this rank's share of a checkpoint's totals. Judges the last reading before that
-  /// checkpoint, unless a report has told the user of that time, or it lies in a branch's origin.
-  void recall(Step step, Totals totals);
+  /// Collective, after a load. Judges the last reading before that checkpoint, unless a report has told the
+  /// user of that time, or it lies in a branch's origin.
+  void recall(const sim::Engine& engine);
 
   /// For one rank of each folder, after take().
   void store(const sim::Vitals& vitals);

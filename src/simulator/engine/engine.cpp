@@ -257,6 +257,7 @@ class Engine::Impl final : public Replayer {
     }
   }
 
+  Fastest fastest() const { return vitals_.fastest(communicator_, input_.now()); }
   const Vitals* take_vitals() {
     if (!vitals_.is_due(input_.now())) return nullptr;
     if (learns()) {
@@ -695,6 +696,7 @@ Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
 Replayer* Engine::learning() const { return impl_->learns() ? impl_.get() : nullptr; }
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
+Fastest Engine::fastest() const { return impl_->fastest(); }
 const Vitals* Engine::take_vitals() { return impl_->take_vitals(); }
 EngineStats Engine::stats() const { return impl_->stats(); }
 EngineStats Engine::times() const { return impl_->times(); }

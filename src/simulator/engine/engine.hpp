@@ -11,6 +11,8 @@
 
 namespace spikemux::sim {
 
+struct Fastest;
+
 /// 512 KiB if the system does not say.
 std::size_t half_of_second_level_cache();
 
@@ -143,6 +145,8 @@ class Engine final : public PortionedSimulation {
   EngineStats times() const;
   /// Collective, after each advance(). Null unless a reading is due. It holds until the next call.
   const Vitals* take_vitals();
+  /// Collective: see VitalsMeter::fastest().
+  Fastest fastest() const;
 
   // The rest is for a run that is read and changed between two steps.
 

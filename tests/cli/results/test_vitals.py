@@ -107,9 +107,10 @@ def test_a_population_that_runs_away_stops_the_run(lab):
 BURST = ("--set=stimulus.1.start=500", "--set=stimulus.1.stop=900", "--stop-above", 100, "--duration", 1400)
 
 
+@pytest.mark.parametrize("saving", [(), ("--checkpoint-every", 100, "--weights-every", "8checkpoints")])
 @pytest.mark.parametrize("processes", [1, 3])
-def test_a_runaway_is_named_after_a_kill_in_its_stop(lab, processes):
-    lab.call("run", "model.toml", "--out", "run", *BURST, "--processes", 2, expect=3)
+def test_a_runaway_is_named_after_a_kill_in_its_stop(lab, processes, saving):
+    lab.call("run", "model.toml", "--out", "run", *BURST, *saving, "--processes", 2, expect=3)
     runaway = lab.report()["runaway"]
     (lab.path / "run/report.json").unlink()  # A kill after the stop's save leaves none.
     done = lab.call("resume", "run", "--processes", processes, expect=3)

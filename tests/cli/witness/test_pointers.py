@@ -89,7 +89,7 @@ def test_a_read_that_fails_is_no_sign_that_there_is_no_run(lab, has_pointer):
     cluster = Cluster(lab, 2)
     assert ends(job(cluster, 50)) == [0, 0]
     lose_disks(cluster)
-    (entry,) = (pointers_in if has_pointer else records_in)(lab.path)
+    entry = min((pointers_in if has_pointer else records_in)(lab.path))
     if not has_pointer:
         lose_pointers(lab)
     shutil.rmtree(entry)
@@ -182,11 +182,29 @@ def test_nor_does_a_branch_from_them(lab):
     lab.call(*branch, LOST_STEPS)
 
 
-def test_nor_do_they_if_the_pointers_cannot_be_read(lab, own_home):
+def make_a_loop(pointer):
+    shutil.rmtree(pointer)
+    pointer.symlink_to(pointer)
+
+
+def flip_a_bit(pointer):
+    for file in (each for each in pointer.rglob("*") if each.is_file()):
+        file.write_bytes(bytes(each ^ (at == 20) for at, each in enumerate(file.read_bytes())))
+
+
+@pytest.mark.parametrize("which", [0, 1])
+def test_one_damaged_pointer_stops_no_run(lab, own_home, which):
+    cluster = Cluster(lab, 2).run_until(20, "--witness", made(lab, "witness"))
+    flip_a_bit(sorted(pointers_in(Path.home()))[which])
+    lab.call("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 30)
+    cluster.resume_until(40)
+
+
+@pytest.mark.parametrize("spoil", [make_a_loop, flip_a_bit])
+def test_nor_do_they_if_the_pointers_cannot_be_read(lab, own_home, spoil):
     cluster = old_disks_with_a_replaced_witness(lab)
     for pointer in (*pointers_in(lab.path), *pointers_in(Path.home())):
-        shutil.rmtree(pointer)
-        pointer.symlink_to(pointer)
+        spoil(pointer)
     assert "cannot tell whether" in refusal(resume_all(cluster, "--duration", 70))
     branch = ("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
     assert "cannot tell whether" in lab.call(*branch, expect=2).stderr
@@ -203,4 +221,4 @@ def test_nor_do_they_if_the_later_start_had_other_places_for_its_pointers(lab, o
 
 def test_a_home_that_cannot_be_written_stops_no_run(lab, monkeypatch):
     monkeypatch.setenv("HOME", "/proc/self")
-    assert ends(job(Cluster(lab, 2), 50)) == [0, 0] and len(pointers_in(lab.path)) == 1
+    assert ends(job(Cluster(lab, 2), 50)) == [0, 0] and len(pointers_in(lab.path)) == 2

@@ -66,7 +66,7 @@ def test_the_first_shared_folder_becomes_the_witness(lab, shared):
     assert ends(runs) == [0, 0] and all(run.log.count(f"{TAKEN} {places[shared]}") == 1 for run in runs)
     folders = [lab.path / f"{name}s" for name in order]
     assert [len(records_in(each)) for each in folders] == [name == shared for name in order]
-    assert [len(pointers_in(each)) for each in folders] == [name in (shared, "home") for name in order]
+    assert [len(pointers_in(each)) for each in folders] == [2 * (name in (shared, "home")) for name in order]
     assert [len(os.listdir(each)) for each in folders] == [
         (name == "secret") + (name == shared) + (name in (shared, "home")) for name in order
     ]

@@ -11,7 +11,7 @@ Fastest Fastest::of(const Vitals& vitals, const Model& model) {
   Fastest fastest;
   for (std::uint32_t at = 0; at < vitals.rates_hz.size(); ++at) {
     if (!model.populations[at].model->counts_spikes && vitals.rates_hz[at] >= fastest.rate_hz)
-      fastest = {at, vitals.rates_hz[at]};
+      fastest = {at, vitals.rates_hz[at], vitals.step};
   }
   return fastest;
 }
@@ -58,6 +58,13 @@ void VitalsMeter::count(Interval steps, std::span<const Spike> fired) {
     });
     counts_[1 + at] += end - std::exchange(first, end);
   }
+}
+
+Fastest VitalsMeter::fastest(Communicator& communicator, Step step) const {
+  const Totals sums = all_reduce(communicator, Channel::main, {fastest_, counts_[0]}, Reduction::sum);
+  Fastest newest = Fastest::from_bits(sums[0]);
+  newest.step = static_cast<Step>(step - sums[1]);
+  return newest;
 }
 
 const Vitals* VitalsMeter::measure(Communicator& communicator, const SpikeHistory* history, Step step) {

@@ -14,6 +14,7 @@ namespace spikemux::sim {
 struct Fastest {
   std::uint32_t population = 0;
   float rate_hz = 0;
+  Step step = 0;  ///< Of the reading. The bits leave it out.
 
   static Fastest of(const Vitals& vitals, const Model& model);
   static Fastest from_bits(std::uint64_t bits);
@@ -23,8 +24,6 @@ struct Fastest {
 
 class VitalsMeter {
  public:
-  /// This total is the newest reading's Fastest, so that a kill in a runaway's stop does not lose it.
-  static constexpr std::size_t total_fastest = 7;
   /// From this position on, the totals have the steps since the last reading, and each population's spikes.
   static constexpr std::size_t first_total = 8;
 
@@ -43,7 +42,13 @@ class VitalsMeter {
   /// are of less than half a period, as after a checkpoint of an earlier release. They then go on.
   const Vitals* measure(Communicator& communicator, const SpikeHistory* history, Step step);
 
+  /// Collective, at `step`. Of the newest reading, even if that came before the loaded checkpoint.
+  Fastest fastest(Communicator& communicator, Step step) const;
+
  private:
+  /// This total is the newest reading's Fastest, so that a kill in a runaway's stop does not lose it.
+  static constexpr std::size_t total_fastest = 7;
+
   Network& network_;
   Workers& workers_;
   bool counts_steps_;  // and keeps the fastest. Only one process does, since the totals add up.
