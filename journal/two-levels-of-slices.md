@@ -32,7 +32,7 @@ Until then the run keeps two logs of spikes, and begins no other link. A run tha
 - After each round, all take the window that passes the slowest path in 16 ms, from 256 kB to 1 MB. At 14 MB/s, 1 MB had put 70 ms before each spike frame.
 - An unsaved checkpoint can now build on a link of an earlier step that no saved one has. A recovery that sleeps may remove that link, so its successor stores such a checkpoint whole, as it does for any unsaved anchor.
 - Such a link counts one save later, so the replay is longer by one period than the plan says.
-- `cost_s` misses what the rounds take from the simulation, since it compares the pace during a save with that before it.
+- `cost_s` missed what the rounds take from the simulation. That, the window and the 3 s have [since changed](cheap-saving.md).
 
 ## Results
 
