@@ -32,6 +32,8 @@ Four fifths of the update are not neurons, but the adding of queues and kept row
 
 Models with drawn synapses still pull all spikes at once, and tiles with rings add nothing ahead.
 
+`Pull.GivesInPartsWhatHasComeWhilePeersAreLate` forces the order of the frames. `Blocks.EqualTheReferenceWhereAProcessWorksAheadOfTheLastFrame` failed when a piece read a part twice, and when the sums that were added ahead were dropped.
+
 ## What each change gains
 
 The table has the median ms from a waiting machine's last frame to its next sending. All records and digests of weights were equal.
