@@ -35,6 +35,11 @@ void ListReplay::run_stage(const Past& past, const SpikeTrains& trains) {
 
 void ListReplay::forget_spikes(Slices slices, Step undelivered) {
   NeededSpikes needed(history_, NeededSpikes::usually_silent_before(model_, undelivered));
+  // A few more spikes cost less than a pass over the lists.
+  constexpr std::uint64_t synapses_per_spike = 64;
+  std::uint64_t synapses = 0;
+  for (const std::vector<ListedSynapse>& list : lists_) synapses += list.size();
+  if (needed.candidates() * synapses_per_spike < synapses) return;
   const Step horizon = kept_horizon(model_, model_.synapse_types[type_]);
   for (std::uint32_t nth = 0; nth < lists_.size(); ++nth) {
     for (const ListedSynapse& each : lists_[nth]) {
