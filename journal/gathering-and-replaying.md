@@ -45,7 +45,7 @@ In the first version, the last items of the slices went into the room that the b
 A stage of a chain has about 3 spikes of each neuron. The earlier replay gave each spike of either neuron a turn with a logarithm and an exponential, and grouped the synapses by their number of turns.
 That made 2.3 turns for a delivery, since it also went through the target's spikes after the source's last.
 
-Now a turn passes the target's next spike if that is due, and then the source's, whose decay comes from a table. For Poisson spikes that is 1.5 turns a delivery. Their number
+[The lanes have since been made faster.](a-faster-replay.md) Now a turn passes the target's next spike if that is due, and then the source's, whose decay comes from a table. For Poisson spikes that is 1.5 turns a delivery. Their number
 is not known beforehand, so a synapse that is done leaves its lane to the next. The trace that a tie needs is worked out once for each of the target's spikes.
 
 | Core-ns a learning delivery | Before | Now |
