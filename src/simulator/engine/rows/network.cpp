@@ -203,9 +203,14 @@ Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
     store.put({slots.data(), size}, {addresses.data(), size}, weights, batch.type, codes);
     store.put_doubles({slots.data(), size}, batch.doubles);
     if (!learns(store.type())) return;
-    for (const std::uint32_t nth : batch.targets) ++learning_onto_[targets.position(nth)];
-    if (store.learned_doubles() == 1) return;
-    for (const std::uint32_t nth : batch.targets) ++owns_onto_[targets.position(nth)];
+    // Raised one by one, a target's counter would make each connection wait for the one before.
+    for (auto first = batch.targets.begin(), end = first; first != batch.targets.end(); first = end) {
+      end = std::find_if(first, batch.targets.end(),
+                         [nth = *first](std::uint32_t next) { return next != nth; });
+      const auto count = static_cast<std::uint32_t>(end - first);
+      learning_onto_[targets.position(*first)] += count;
+      if (store.learned_doubles() > 1) owns_onto_[targets.position(*first)] += count;
+    }
   };
 
   RowFiler filer(model_, row_types_, targets.feeds);

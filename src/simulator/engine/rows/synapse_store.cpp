@@ -11,7 +11,7 @@ namespace spikemux::sim {
 namespace {
 
 /// Nearly every write misses the cache, so ask for its line this many writes ahead.
-constexpr std::size_t write_ahead = 32;
+constexpr std::size_t write_ahead = 64;
 
 void release_pages(std::span<std::byte> bytes) {
   static const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
@@ -20,11 +20,20 @@ void release_pages(std::span<std::byte> bytes) {
     madvise(bytes.data() + head, (bytes.size() - head) / page * page, MADV_DONTNEED);
 }
 
-template <class Address, class Write>
-void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
+/// Only into the second-level cache, which can wait for more lines at once than the first.
+void prefetch_record(const std::byte* first, std::size_t bytes) {
+  __builtin_prefetch(first, 0, 2);
+  __builtin_prefetch(first + bytes - 1, 0, 2);
+  asm volatile("");  // see prefetch()
+}
+
+template <class Write>
+void scatter(std::span<const Slot> slots, std::byte* records, std::size_t bytes, Write&& write) {
+  for (const Slot slot : slots.first(std::min(write_ahead, slots.size())))
+    prefetch_record(records + slot * bytes, bytes);
   for (std::size_t i = 0; i < slots.size(); ++i) {
-    if (i + write_ahead < slots.size()) prefetch_to_write(address_of(slots[i + write_ahead]));
-    write(address_of(slots[i]), i);
+    if (i + write_ahead < slots.size()) prefetch_record(records + slots[i + write_ahead] * bytes, bytes);
+    write(records + slots[i] * bytes, i);
   }
 }
 
@@ -44,11 +53,8 @@ void SynapseStore::release(Slot first, Slot end) {
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
                        std::span<const float> weights, SynapseType model_type,
                        std::vector<std::uint32_t>& scratch) {
-  const auto address_of = [records = records_.data(), bytes = record_bytes_](Slot slot) {
-    return records + slot * bytes;
-  };
   if (learns(type_)) {
-    scatter(slots, address_of,
+    scatter(slots, records_.data(), record_bytes_,
             [addresses, weights, address_bytes = format_.bytes](std::byte* at, std::size_t i) {
               store_unaligned(addresses[i], at);
               store_unaligned<double>(first_weight(weights[i]), at + address_bytes);
@@ -61,9 +67,10 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
     scratch.resize(std::max(scratch.size(), slots.size()));
     format_.encode(weights, scratch.data());
     with_record_of(format_.bytes, [&]<class Record>(Record) {
-      scatter(slots, address_of, [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
-        Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
-      });
+      scatter(slots, records_.data(), record_bytes_,
+              [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
+                Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
+              });
     });
   }
   static_assert(max_synapse_types <= UINT16_MAX);
