@@ -154,8 +154,10 @@ Digest Network::store_in_bins(Worker worker, SourceBins& bins) {
   Digest digest = 0;
   for (std::uint32_t group = 0; group < bins.groups(worker); ++group) {
     const std::span<const SourceId> rest = neurons.subspan(group * group_size);
-    const Targets targets = {rest.first(std::min(group_size, rest.size())),
-                             static_cast<std::uint32_t>(share_.first_position(worker) + group * group_size)};
+    const Targets targets = {
+        .neurons = rest.first(std::min(group_size, rest.size())),
+        .first_position = static_cast<std::uint32_t>(share_.first_position(worker) + group * group_size),
+        .has_bins = true};
     digest += store_synapses(
         targets, [&](SynapseType type, const ConnectionBatch& batch, Slot* slots, std::uint32_t* bits) {
           bins.append(worker, type, stores_[type], batch.sources, batch.targets, slots, bits);
@@ -200,7 +202,7 @@ Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
       grid_.round(weights, 1.0, rounded.data());
       weights = {rounded.data(), size};
     }
-    store.put({slots.data(), size}, {addresses.data(), size}, weights, batch.type, codes);
+    store.put({slots.data(), size}, {addresses.data(), size}, weights, batch.type, codes, targets.has_bins);
     store.put_doubles({slots.data(), size}, batch.doubles);
     if (!learns(store.type())) return;
     // Raised one by one, a target's counter would make each connection wait for the one before.

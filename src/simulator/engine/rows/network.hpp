@@ -105,6 +105,7 @@ class Network {
     std::uint32_t first_position = 0;
     std::uint32_t stride = 1;
     std::span<const Feed> feeds = {};  ///< If they are a block: those that it has not given to the pool.
+    bool has_bins = false;             ///< Their ends are in the cache.
 
     std::uint32_t position(std::uint32_t nth) const { return nth * stride + first_position; }
   };

@@ -27,14 +27,18 @@ void prefetch_record(const std::byte* first, std::size_t bytes) {
   asm volatile("");  // see prefetch()
 }
 
+/// Asks for each slot so many writes ahead, or not at all with 0.
 template <class Write>
-void scatter(std::span<const Slot> slots, std::byte* records, std::size_t bytes, Write&& write) {
-  for (const Slot slot : slots.first(std::min(write_ahead, slots.size())))
+void scatter(std::span<const Slot> slots, std::size_t ahead, std::byte* records, std::size_t bytes,
+             Write&& write) {
+  for (const Slot slot : slots.first(std::min(ahead, slots.size())))
     prefetch_record(records + slot * bytes, bytes);
-  for (std::size_t i = 0; i < slots.size(); ++i) {
-    if (i + write_ahead < slots.size()) prefetch_record(records + slots[i + write_ahead] * bytes, bytes);
+  std::size_t i = 0;
+  for (; ahead > 0 && i + ahead < slots.size(); ++i) {
+    prefetch_record(records + slots[i + ahead] * bytes, bytes);
     write(records + slots[i] * bytes, i);
   }
+  for (; i < slots.size(); ++i) write(records + slots[i] * bytes, i);
 }
 
 }  // namespace
@@ -52,9 +56,10 @@ void SynapseStore::release(Slot first, Slot end) {
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
                        std::span<const float> weights, SynapseType model_type,
-                       std::vector<std::uint32_t>& scratch) {
+                       std::vector<std::uint32_t>& scratch, bool are_cached) {
+  const std::size_t ahead = are_cached ? 0 : write_ahead;
   if (learns(type_)) {
-    scatter(slots, records_.data(), record_bytes_,
+    scatter(slots, ahead, records_.data(), record_bytes_,
             [addresses, weights, address_bytes = format_.bytes](std::byte* at, std::size_t i) {
               store_unaligned(addresses[i], at);
               store_unaligned<double>(first_weight(weights[i]), at + address_bytes);
@@ -67,7 +72,7 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
     scratch.resize(std::max(scratch.size(), slots.size()));
     format_.encode(weights, scratch.data());
     with_record_of(format_.bytes, [&]<class Record>(Record) {
-      scatter(slots, records_.data(), record_bytes_,
+      scatter(slots, ahead, records_.data(), record_bytes_,
               [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
                 Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
               });

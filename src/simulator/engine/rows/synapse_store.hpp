@@ -66,7 +66,8 @@ class SynapseStore {
   void release(Slot first, Slot end);
   /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
   void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
-           std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch);
+           std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch,
+           bool are_cached);
   /// After put(), with ConnectionBatch::doubles.
   void put_doubles(std::span<const Slot> slots, std::span<const double> doubles);
 
