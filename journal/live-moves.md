@@ -66,6 +66,8 @@ With shares of 0.88 to 1.14, the peak memory in a move was 366 to 424 MB, where 
 
 ## What is left
 
+[Cheap moves](cheap-moves.md) have since ended the first point for networks with blocks, and a change of workers is no longer a move of its own.
+
 - **The pause is a save, a build, and a second save in the new layout.** A block's own rows could be copied from the old engine, and only the pool merged and the arrivals drawn. That would also carry the weights along, page by page, and so end the need for more memory.
 - **Spares and returns still go through the disks.** To take a machine in alive, the ranks must outlive a change of generation, or leave their weights in memory that the launcher holds.
 - **A network with few shards** is dealt anew at each move. A rank may then both gain and lose, and such a move replays.
