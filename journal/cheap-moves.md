@@ -47,7 +47,7 @@ All times are from a busy virtual machine of 32 Intel cores, unless a row says o
 | | Before | Now |
 | --- | ---: | ---: |
 | A taker of 3 blocks gathers its weights | 8 to 9 | 0 |
-| It builds | 35 and more | 6.6; on two AMD machines 8.5 and 10.8 |
+| It builds | 35 and more | 6.6; 8.5 and 10.8 on two AMD machines, with the buckets that lost below |
 | It scatters weights | 10 | 1.9, or 0 from step 0 |
 | It replays 1 s of model time for its arrivals | Not measured | 2.2 |
 | A giver gathers the 60% that leave | 8 to 9 | 7, with the faster gathering that came later; 9 without |
@@ -77,7 +77,9 @@ The rest of the pause is the two saves and the load, with 0.5 to 0.9 s.
 
 So it loses a little on a fast link with a short round trip. Whether its larger window lifts the real machines' 45 MB/s is not shown.
 
-**Stress.** Another throwaway build moved to random shares every 40 to 300 intervals, on four machines, and replayed from step 0 in many of those moves. STRESS
+**Stress.** Another throwaway build moved to random shares every 40 to 300 intervals, on four machines, and replayed from step 0 in many of those moves. Its 35 runs made about 370 moves, and each ended with the digests of record and weights of an undisturbed 0.11.0.
+They had pair, triplet, nearest-neighbour and dopamine rules, schedules, normalization, short-term plasticity and static synapses, and most had ranks killed. The engine's tests force pools, other workers and other record formats.
+No lasting test covers the ranks' choice of the replay from step 0, since only a large network makes it.
 
 ## The plain build
 
