@@ -1,4 +1,4 @@
-# A recovery that does not grow with a script's age
+# A recovery that hardly grows with a script's age
 
 **Problem.** A killed rank cost a closed loop a third of all its time so far ([bug 2621](bugs/2621-a-scripts-recovery-grows-with-its-age.md)). After 754 calls that each set 40,000 currents, the new rank took 25 s of CPU, and read and wrote 6.4 GB for a log of 0.58 GB.
 There were two causes: it parsed and applied every edit again, and it checked, wrote and sent every log anew. Only the chosen options were built.
@@ -27,7 +27,8 @@ A summary is written at a save if the log has grown by four times its size. To w
 | Cut each log into numbered files, and never touch a full one again | Every reader, `gather`, the conversions and `reference --changes` take one file. Users copy that file too. |
 | Keep the synced length in the launcher's memory | A further machine that restarts would get the whole log again. |
 | Trust any synced beginning | A later job would no longer find and mend old damage before it adds days of work to it. |
-| A seal beside the file, which counts only while the first machine's command lives (chosen) | Damage to a sealed part is found at the run's end, as in a run without a fault. |
+| A seal beside the file, which counts only while the first machine's command lives, and spares any look at the sealed part | Damage outlasted a recovery, and one lost disk then ended the script: [bug 2950](bugs/2950-damage-to-a-sealed-log-outlasts-a-recovery.md). |
+| Such a seal, but each recovery checks the sealed part (chosen) | It reads every log once. |
 
 Each epoch used to write every copy anew, since after a failed sync the bytes may be in memory only. That holds only for what follows the last good sync, so that part is now written again in place.
 
@@ -35,7 +36,7 @@ Each epoch used to write every copy anew, since after a failed sync the bytes ma
 
 ## Numbers
 
-A killed rank cost that loop 0.26 s after 754 calls, where 0.11.0 took 26.6 s.
+A killed rank cost that loop 0.26 s after 754 calls, where 0.11.0 took 26.6 s. That was without the check of the sealed parts, whose cost is in [bug 2930](bugs/2930-a-restarted-program-reads-all-answers.md).
 
 ## How it was tested
 

@@ -6,6 +6,6 @@
 
 **Cause.** No checkpoint held the edited model. So `SteeredEngine::go_to` started from the first model, and every rank read and applied each change since step 0. A recovery also wrote both copies of the log and of the answers anew, and sent the log to every machine.
 
-**Fix.** A summary holds the edited model, and a seal says how much of each log needs no second look. [The decision](../a-scripts-age.md) has the options and numbers. A program that starts anew still reads all, which is [bug 2930](2930-a-restarted-program-reads-all-answers.md).
+**Fix.** A summary holds the edited model, and a seal says how much of each log need not be written again. [The decision](../a-scripts-age.md) has the options and numbers. A program that starts anew still reads all, which is [bug 2930](2930-a-restarted-program-reads-all-answers.md).
 
 **Test.** `tests/python/test_nest_old_loops.py`. It counts bytes and not seconds.

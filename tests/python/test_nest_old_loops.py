@@ -22,7 +22,8 @@ pytestmark = pytest.mark.skipif(
 
 
 def bytes_moved_by(pid):
-    return sum(map(int, re.findall(r"[rw]char: (\d+)", Path(f"/proc/{pid}/io").read_text())))
+    """Read, and written."""
+    return np.array([*map(int, re.findall(r"[rw]char: (\d+)", Path(f"/proc/{pid}/io").read_text()))])
 
 
 def kill_first_rank():
@@ -32,7 +33,7 @@ def kill_first_rank():
 
 
 def bytes_moved_after(fault, calls, folder, reads=True):
-    """By the rank that follows the fault, after each number of calls."""
+    """By the rank that follows the fault, after each number of calls. The logs' size comes third."""
     start(out=folder, checkpoint_every=20, threads=1)
     neurons = nest.Create("iaf_psc_exp", 4000)
     currents = np.random.default_rng(1)
@@ -42,13 +43,21 @@ def bytes_moved_after(fault, calls, folder, reads=True):
         assert not reads or len(neurons.V_m) == len(neurons)
         if call in calls:
             fault()
-            yield bytes_moved_by(*ranks())
+            logs = [*folder.glob("run-1/*.log*"), *folder.glob("run-1/model/*.log*")]
+            yield np.append(bytes_moved_by(*ranks()), sum(each.stat().st_size for each in logs))
 
 
 @pytest.mark.parametrize("reads", [True, False], ids=["long answers", "short answers"])
-def test_a_restarted_rank_reads_and_writes_as_much_after_ten_times_the_calls(reads, tmp_path):
+def test_an_old_loops_restarted_rank_moves_no_more_but_for_one_check_of_each_log(reads, tmp_path):
     early, late = bytes_moved_after(kill_first_rank, (25, 254), tmp_path, reads)  # Halfway between two saves.
-    assert late < 1.2 * early
+    read, written, logs = late - early
+    assert read + written - logs < 0.2 * sum(early[:2])
+
+
+@open_bug(2930, "a restarted rank checks all changes and answers since step 0")
+def test_a_restarted_rank_reads_and_writes_as_much_after_five_times_the_calls(tmp_path):
+    early, late = bytes_moved_after(kill_first_rank, (25, 124), tmp_path)
+    demand(sum(late[:2]) < 1.2 * sum(early[:2]), (early, late))
 
 
 @open_bug(2930, "a restarted program checks and writes anew all changes and answers since step 0")
@@ -58,7 +67,7 @@ def test_so_does_a_restarted_program(tmp_path):
         nest.Simulate(2)
 
     early, late = bytes_moved_after(kill_program, (15, 74), tmp_path)
-    demand(late < 2 * early, (early, late))
+    demand(sum(late[:2]) < 2 * sum(early[:2]), (early, late))
 
 
 class Loop:
@@ -132,22 +141,25 @@ def spoil(*files, at=2000):
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_a_summary_gives_the_model_of_all_edits(seed, tmp_path):
-    """No recovery may need the log's beginning, so that is spoilt meanwhile."""
-    logs, intact = [tmp_path / "kept/run-1/model" / name for name in ("changes.log", "changes.log.spare")], []
+    """A recovery removes a summary that gives another model."""
+    run, held = tmp_path / "kept/run-1", []
 
-    def spoil_and_kill():
-        intact.append(logs[0].read_bytes()[:3000])
-        spoil(*logs)
+    def ask():
+        return nest.NodeCollection([1]).V_m
+
+    def kill_and_ask():
+        held.append({each: each.read_bytes() for each in run.glob("*summary*")})
+        killed = ranks()
         kill_all_ranks()
+        ask()
+        assert not set(killed) & set(ranks())
+        assert held[-1] and all(each.read_bytes() == known for each, known in held[-1].items())
 
-    def put_back():
-        with logs[1].open("r+b") as spare:
-            spare.write(intact[0])
-
-    faults = {30: spoil_and_kill, 37: kill_all_ranks, 38: kill_all_ranks, 45: kill_all_ranks, 47: put_back}
-    assert play(seed, tmp_path / "kept", faults) == play(seed, tmp_path / "good", {})
+    turns = 30, 37, 38, 45
+    faulty = play(seed, run.parent, dict.fromkeys(turns, kill_and_ask))
+    assert faulty == play(seed, tmp_path / "good", dict.fromkeys(turns, ask))
     assert_equal_runs(tmp_path / "kept", tmp_path / "good")
-    assert logs[0].read_bytes() == logs[1].read_bytes()
+    assert (run / "model/changes.log").read_bytes() == (run / "model/changes.log.spare").read_bytes()
     assert_equals_reference(tmp_path / "kept/run-1")
 
 
@@ -166,7 +178,7 @@ def test_the_spare_makes_up_for_damaged_summaries_and_a_damaged_log(tmp_path):
 
 def test_a_run_does_not_finish_with_damage_to_both_sealed_files(tmp_path):
     faults = {39: lambda: spoil_all(tmp_path / "run-1", "answers.log*"), 40: kill_all_ranks}
-    with pytest.raises(spikemux.RunStopped, match="answers.log was damaged"):
+    with pytest.raises(spikemux.RunStopped, match="answers.log and its spare were both damaged"):
         play(3, tmp_path, faults)
 
 
@@ -183,15 +195,44 @@ for turn in range(30):
 """
 
 
-def test_other_machines_make_up_for_damage_to_all_that_the_first_has_sealed(tmp_path):
+def kill_one_of(machines, killed, run):
+    if killed == "first rank":
+        os.kill(spikemux.Run(run).status().pids[0], signal.SIGKILL)
+    else:
+        machines.signal(1, signal.SIGKILL, "resume")
+
+
+@pytest.mark.parametrize("killed", ["first rank", "second launcher"])
+def test_other_machines_make_up_for_damage_to_all_that_the_first_has_sealed(killed, tmp_path):
     run = tmp_path / "machine-0/kept/run-1"
     with Machines(tmp_path, LONG_LOGS, 2, "--out", "kept", "--checkpoint-every", "15") as machines:
         for patterns in ("*summary*", "model/changes.log*"), ("answers.log*",), ():
             with machines.resting():
                 spoil_all(run, *patterns)
-                os.kill(spikemux.Run(run).status().pids[0], signal.SIGKILL)
+                kill_one_of(machines, killed, run)
         assert machines.ends() == [(0, undisturbed(LONG_LOGS, tmp_path)), SERVED]
     assert_equal_runs(run.parent, tmp_path / "good/kept")
+
+
+@pytest.mark.parametrize("killed", ["first rank", "second launcher"])
+def test_a_recovery_mends_damage_to_any_sealed_file(killed, tmp_path):
+    runs = [tmp_path / f"machine-{each}/kept/run-1" for each in range(2)]
+    rounds = (
+        [runs[1] / "answers.log.copy", runs[1] / "model/changes.log"],
+        [runs[0] / "answers.log.spare", runs[0] / "model/changes.log"],
+        [],
+    )
+    with Machines(tmp_path, LONG_LOGS, 2, "--out", "kept", "--checkpoint-every", "15") as machines:
+        intact = {}
+        for files in rounds:
+            with machines.resting():
+                assert [each for each, known in intact.items() if each.read_bytes()[:3000] != known] == []
+                if not files:
+                    continue
+                intact = {each: each.read_bytes()[:3000] for each in files}
+                spoil(*files)
+                kill_one_of(machines, killed, runs[0])
+        assert machines.ends() == [(0, undisturbed(LONG_LOGS, tmp_path)), SERVED]
 
 
 @pytest.mark.parametrize("shares", [False, True], ids=["own disks", "one folder"])

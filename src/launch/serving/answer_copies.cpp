@@ -37,6 +37,7 @@ AnswerCopies::AnswerCopies(Communicator& communicator, const Job& job, Disk& dis
 void AnswerCopies::use_seals_for(std::uint64_t launch) {
   first_seal_.use_for(launch);
   seal_.use_for(launch);
+  copied_ = {};  // It may have been damaged since.
 }
 
 bool AnswerCopies::fetch(const AnswerFile* own, Step saved) {

@@ -145,6 +145,10 @@ void AnswerFile::cut_at(ScriptPlace script) {
     add({.place = last_, .verb = Verb::idle, .basis = found.missing_basis});
 }
 
+void AnswerFile::mend() {
+  if (file_ && sealed_answers(seal_, folder_).place.entries == 0) file_->secure(true);
+}
+
 void AnswerFile::add(const Answer& answer) {
   file_.value().append(answer.entry());
   last_ = {answer.place.entries, answer.step()};

@@ -71,6 +71,8 @@ class AnswerFile {
   /// Before the first answer of an epoch. Drops those that the script has not got, since they will come
   /// again.
   void cut_at(ScriptPlace script);
+  /// For a process that has outlived a fault: it writes a damaged file anew from the other.
+  void mend();
   void add(const Answer& answer);
   /// See ChangeFile::secure(). The `log` of changes ends there.
   void secure(bool checks_all, const sim::LogPlace& log);

@@ -50,6 +50,7 @@ void Director::connect(std::optional<ScriptPlace> returns) {
 void Director::open_log() {
   file_.renew();
   seal_.set({file_.end()});
+  if (answers_) answers_->mend();
   if (client_ && file_.end().entries == 0) file_.append(advance_to(first_goal_).entry());
 }
 

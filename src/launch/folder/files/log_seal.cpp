@@ -45,18 +45,35 @@ class ReopenedFile final : public File {
 LogSeal::LogSeal(DiskWatch& watch, Path file, std::function<void()> check_folder)
     : watch_(watch), file_(std::move(file)), check_folder_(std::move(check_folder)) {}
 
+void LogSeal::use_for(std::uint64_t launch) {
+  launch_ = launch;
+  checked_.clear();
+}
+
 Sealed LogSeal::find(std::span<const Path> files) const try {
-  return watch_.during("read", file_, [&]() -> Sealed {
+  const Sealed sealed = watch_.during("read", file_, [&]() -> Sealed {
     sim::LogReader reader(file_);
     const std::optional<sim::LogEntry> entry = reader.next();
     if (!entry || launch_ == 0 || reader.place().model != launch_) return {};
     ByteReader in(entry->body);
-    const Sealed sealed{sim::LogPlace::get(in), {in.get<std::uint64_t>(), in.get<Step>()}};
-    const auto has_it = [&](const Path& file) { return has_place(file, sealed.place); };
-    return std::ranges::all_of(files, has_it) ? sealed : Sealed();
+    return {sim::LogPlace::get(in), {in.get<std::uint64_t>(), in.get<Step>()}};
   });
+  const auto has_all = [&](const Path& file) { return holds(file, sealed.place); };
+  return std::ranges::all_of(files, has_all) ? sealed : Sealed();
 } catch (const ReadFailure&) {
   return {};
+}
+
+bool LogSeal::holds(const Path& file, const sim::LogPlace& place) const {
+  if (!watch_.during("read", file, [&] { return has_place(file, place); })) return false;
+  if (checked_.contains({file, place.chain})) return true;
+  // Entry by entry, so that a long log does not pass for a disk that hangs.
+  sim::LogReader reader = watch_.during("read", file, [&] { return sim::LogReader(file); });
+  const auto next = [&] { return reader.next().has_value(); };
+  while (reader.place().bytes < place.bytes && watch_.during("read", file, next)) continue;
+  if (reader.place().chain != place.chain) return false;
+  checked_.emplace(file, place.chain);
+  return true;
 }
 
 void LogSeal::set(const Sealed& sealed, std::uint64_t further_bytes) const try {

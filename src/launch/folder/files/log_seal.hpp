@@ -1,9 +1,10 @@
 // A seal beside a script's log or answers says how much of that file one launch of the run has synced. Its
-// recoveries then check and write anew only what follows. A later launch trusts no seal, and checks all.
+// recoveries check that part for damage, and write anew only what follows. A later launch trusts no seal.
 // See journal/a-scripts-age.md.
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "launch/folder/files/script_place.hpp"
 #include "launch/folder/guards/disk_watch.hpp"
@@ -25,9 +26,9 @@ class LogSeal {
   LogSeal(DiskWatch& watch, Path file, std::function<void()> check_folder);
 
   /// In every epoch, with the first rank's Job::launch. With 0, it neither trusts nor sets any.
-  void use_for(std::uint64_t launch) { launch_ = launch; }
+  void use_for(std::uint64_t launch);
 
-  /// Nothing is, unless all these files have that place.
+  /// Nothing is, unless all these files are sound up to there. It reads each once in an epoch.
   Sealed find(std::span<const Path> files) const;
   /// Once the files are synced. Without room for it, the next recovery only takes longer. A check of
   /// the files would also read `further_bytes` of others.
@@ -39,13 +40,16 @@ class LogSeal {
   std::unique_ptr<File> reopen(const Path& file, std::optional<std::uint64_t> size = {}) const;
 
  private:
+  bool holds(const Path& file, const sim::LogPlace& place) const;
+
   DiskWatch& watch_;
   Path file_;
   std::function<void()> check_folder_;
   std::uint64_t launch_ = 0;
+  mutable std::set<std::pair<Path, Digest>> checked_;
 };
 
-/// By one checksum, which covers all entries before it.
+/// By one checksum, which shows whose entries precede it, but not whether they are damaged.
 bool has_place(const Path& file, const sim::LogPlace& place);
 
 }  // namespace spikemux::launch
