@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from known_bugs import demand, open_bug
 from later_jobs import PRELUDE, SWEEP, assert_equal_runs, faults, job, undisturbed
 from script_machines import SERVED, Machines
 from spikemux.program import attempt
@@ -179,6 +180,31 @@ def test_a_sweep_outlasts_the_loss_of_a_disk_after_each_job(tmp_path):
         shutil.rmtree(tmp_path / f"machine-{lost}/kept")
     assert job_on((0, 1), SWEEP, tmp_path) == [(0, undisturbed(SWEEP, tmp_path)), SERVED]
     assert_equal_runs(tmp_path / "machine-0/kept", tmp_path / "good/kept")
+
+
+def outlasts_the_first_disk(folder):
+    assert job_on((0, 1), SWEEP, folder, ended_in("1 3"))[0][0] == 0
+    shutil.rmtree(folder / "machine-0/kept")
+    return job_on((0, 1), SWEEP, folder) == [(0, undisturbed(SWEEP, folder)), SERVED]
+
+
+def test_a_sweep_mends_a_backup_from_the_middle_of_a_finished_trial(tmp_path):
+    disk, backup = tmp_path / "machine-1/kept", tmp_path / "backup"
+    copy = f"import shutil, time; time.sleep(0.5); shutil.copytree('{disk}', '{backup}')"
+    assert job_on((0, 1), SWEEP, tmp_path, {"0 2 read": copy} | ended_in("1 1"))[0][0] == 0
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    assert outlasts_the_first_disk(tmp_path)
+    assert_equal_runs(tmp_path / "machine-0/kept", tmp_path / "good/kept")
+
+
+@open_bug(2952, "a sweep does not look for damage in another machine's files of a finished trial")
+def test_a_sweep_mends_a_damaged_copy_of_a_finished_trial(tmp_path):
+    assert job_on((0, 1), SWEEP, tmp_path, ended_in("1 1"))[0][0] == 0
+    with (tmp_path / "machine-1/kept/run-1/model/changes.log").open("r+b") as log:
+        log.seek(100)
+        log.write(b"spoilt")
+    demand(outlasts_the_first_disk(tmp_path))
 
 
 def test_a_sweep_goes_on_beyond_a_finished_trial_that_its_machines_cannot_mend(tmp_path):

@@ -163,8 +163,9 @@ class Chief {
     order_.folder = folder.filename();
     call_roll();
     const StoredSteps own = stored_steps(*make_system_disk(), folder);
-    const MachineSet holders =
-        others([&](const Member& each) { return each.report.held.epoch == own.epoch; });
+    const MachineSet holders = others([&](const Member& each) {
+      return each.report.held.epoch == own.epoch && each.report.held.saved == own.saved;
+    });
     return {{"has_all_disks", 1 + holders.size() >= own.disks}};
   }
 

@@ -32,7 +32,8 @@ struct CrewOrder {
 struct HeldRun {
   std::uint64_t id = 0;
   Digest model = 0;
-  Epoch epoch = 0;  ///< The last in which that disk has taken part.
+  Epoch epoch = 0;          ///< The last in which that disk has taken part.
+  std::uint64_t saved = 0;  ///< A step. A backup may be from the middle of that epoch.
 };
 
 struct CrewReport {

@@ -100,7 +100,9 @@ class Member {
     const Manifest manifest = readable_manifest(request_.folder / folder).value_or(Manifest());
     HeldRun held{manifest.run, manifest.model};
     try {
-      held.epoch = stored_steps(*make_system_disk(), request_.folder / folder).epoch;
+      const StoredSteps stored = stored_steps(*make_system_disk(), request_.folder / folder);
+      held.epoch = stored.epoch;
+      held.saved = stored.saved;
     } catch (const Error&) {  // It still holds the run's model.
       held.epoch = 0;
     }
