@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "launch/conversion/edited_models.hpp"
 #include "simulator/changes/change_log.hpp"
 #include "simulator/changes/edit_text.hpp"
 #include "simulator/equations/poisson.hpp"
@@ -29,14 +30,28 @@ std::vector<const toml::table*> defined_sections(const toml::table& document, st
   return found;
 }
 
-/// Each once, without the library's, in which nothing was misread.
+void for_edits_that_mention(const StoredText& text, std::string_view word,
+                            const std::function<void(const toml::table&)>& visit) {
+  sim::LogReader log(sim::best_log_in(text.copy));
+  while (const std::optional<sim::LogEntry> entry = log.next()) {
+    const std::string_view edit(reinterpret_cast<const char*>(entry->body.data()), entry->body.size());
+    if (entry->kind == sim::EntryKind::edit && edit.find(word) != std::string_view::npos)
+      visit(sim::parse_edit(entry->body));
+  }
+}
+
+/// Each once, also from a script's edits, but without the library's, in which nothing was misread.
 std::set<sim::nestml::Source> own_texts(const StoredText& text, std::string_view kind) {
   std::set<sim::nestml::Source> sources;
-  for (const toml::table* section : defined_sections(text.document, kind)) {
-    const toml::node& model = *section->get("model");
-    if (!sim::names_library_model(model))
-      sources.insert(sim::read_nestml_source({model, "model"}, text.copy));
-  }
+  const auto add_those_of = [&](const toml::table& document) {
+    for (const toml::table* section : defined_sections(document, kind)) {
+      const toml::node& model = *section->get("model");
+      if (!sim::names_library_model(model))
+        sources.insert(sim::read_nestml_source({model, "model"}, text.copy));
+    }
+  };
+  add_those_of(text.document);
+  for_edits_that_mention(text, "text", add_those_of);
   return sources;
 }
 
@@ -97,11 +112,18 @@ bool may_have_missed_bounds(const StoredText& text, const Manifest& manifest) {
     return uses["not"] > 0 || uses["return"] > uses["function"];
   };
   const bool has_unusual = std::ranges::any_of(own_texts(text, "synapse_type"), is_unusual);
-  return std::ranges::any_of(
-      text.model(manifest.quirks).synapse_types, [&](const sim::SynapseTypeSpec& type) {
-        const sim::DefinedModel* rule = as_defined(type.model);
-        return rule != nullptr && type.normalization && (has_unusual || rule->compiled.may_have_other_bound);
-      });
+  bool may_have_missed = false;
+  const auto judge = [&](const sim::Model& model) {
+    for (const sim::SynapseTypeSpec& type : model.synapse_types) {
+      const sim::DefinedModel* rule = as_defined(type.model);
+      if (rule != nullptr && type.normalization && (has_unusual || rule->compiled.may_have_other_bound))
+        may_have_missed = true;
+    }
+  };
+  sim::Model first = text.model(manifest.quirks);
+  judge(first);
+  after_edits(std::move(first), text, [&](const sim::Model& model, const sim::Edit&) { judge(model); });
+  return may_have_missed;
 }
 
 bool may_have_lost_large_draws(const StoredText& text, const Manifest& /*manifest*/) {
@@ -132,16 +154,10 @@ bool has_noise_of_another_stream(const StoredText& text, const Manifest& manifes
 }
 
 bool has_noise_of_two_seeds(const StoredText& text, const Manifest& manifest) {
-  if (!manifest.has_changes() || defined_sections(text.document, "population").empty()) return false;
-  if (shifts_neurons(text.document)) return true;
-  sim::LogReader log(sim::best_log_in(text.copy));
-  while (const std::optional<sim::LogEntry> entry = log.next()) {
-    const std::string_view edit(reinterpret_cast<const char*>(entry->body.data()), entry->body.size());
-    if (entry->kind == sim::EntryKind::edit && edit.find("rng_shift") != std::string_view::npos &&
-        shifts_neurons(sim::parse_document(edit, sim::edit_name, {})))
-      return true;
-  }
-  return false;
+  if (!manifest.has_changes()) return false;
+  bool shifts = shifts_neurons(text.document);
+  for_edits_that_mention(text, "rng_shift", [&](const toml::table& edit) { shifts |= shifts_neurons(edit); });
+  return shifts;
 }
 
 bool has_padded_arrays(const StoredText& text, const Manifest& manifest) {

@@ -40,6 +40,7 @@ def test_another_aeif_run_goes_on_exactly(runs, run):
     runs.call("compare", "other", "whole")
 
 
-def test_a_run_that_clips_in_on_receive_needs_acceptance(runs):
-    assert "counted as one" in runs.call("resume", "bounded", "--duration", 40, expect=2).stderr
-    runs.call("resume", "bounded", "--duration", 40, ACCEPT)
+@pytest.mark.parametrize("run", ["bounded", "bounded-later/run-1"])
+def test_a_run_that_clips_in_on_receive_needs_acceptance(runs, run):
+    assert "counted as one" in runs.call("resume", run, "--duration", 40, expect=2).stderr
+    runs.call("resume", run, "--duration", 40, ACCEPT)

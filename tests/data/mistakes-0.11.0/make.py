@@ -38,7 +38,21 @@ for duration in sys.argv[2:]:
     nest.Simulate(float(duration))
 print(recorder.n_events)
 """
-SCRIPTS = {"late-script": "0", "usual-script": "1"}
+LATER = """import nest
+from pynestml.frontend.pynestml_frontend import generate_nest_target
+
+generate_nest_target("bounded.nestml")
+nest.Install("nestmlmodule")
+nest.Create("iaf_psc_exp")
+nest.Simulate(10.0)
+nest.Create("bounded")
+nest.Simulate(10.0)
+"""
+SCRIPTS = {
+    "late-script": ["script.py", "0"],
+    "usual-script": ["script.py", "1"],
+    "bounded-later": ["later.py"],
+}
 
 
 def is_wanted(entry):
@@ -50,14 +64,14 @@ with (
     tarfile.open(Path(__file__).with_name("runs.tar.xz"), "w:xz") as archive,
 ):
     files = {f"{name}.toml": MODEL % values for name, values in MODELS.items()}
-    for file, text in (files | {"bounded.nestml": BOUNDED, "script.py": SCRIPT}).items():
+    for file, text in (files | {"bounded.nestml": BOUNDED, "script.py": SCRIPT, "later.py": LATER}).items():
         Path(folder, file).write_text(text)
     for name in MODELS:
         subprocess.run(
             ["spikemux", "run", f"{name}.toml", "--out", name, "--workers", "1"], cwd=folder, check=True
         )
-    for name, slope in SCRIPTS.items():
-        command = [sys.executable, "-m", "spikemux.nest", "--out", name, "--workers", "1", "script.py", slope]
+    for name, script in SCRIPTS.items():
+        command = [sys.executable, "-m", "spikemux.nest", "--out", name, "--workers", "1", *script]
         subprocess.run(command, cwd=folder, check=True)
     for each in sorted(Path(folder).iterdir()):
         archive.add(each, each.name, filter=is_wanted)
