@@ -174,9 +174,11 @@ void NeuronStep::receive_each(const Handler& handler, Node sum, int sign) {
     if (unbounded != variable.node) {
       equations::Substitution without_spikes = values;
       without_spikes[weight] = zero;
+      equations::Substitution from_zero = values;  // A huge variable would swallow the sum.
+      from_zero[leaf] = zero;
       watch_bound(name, handler.trigger.place, node,
                   graph_.substitute({&variable.node, 1}, without_spikes).front(),
-                  graph_.substitute({&unbounded, 1}, values).front());
+                  graph_.substitute({&unbounded, 1}, from_zero).front());
     }
     node = unbounded == variable.node ? value : graph_.select(sum, value, node);
   }
@@ -184,10 +186,10 @@ void NeuronStep::receive_each(const Handler& handler, Node sum, int sign) {
 
 /// If spikes move a variable towards a bound that it lies beyond, the first may lift it there and the others
 /// go on from it. No sum tells that.
-void NeuronStep::watch_bound(const std::string& name, Place place, Node before, Node clipped, Node moved) {
+void NeuronStep::watch_bound(const std::string& name, Place place, Node before, Node clipped, Node change) {
   const auto less = [&](Node a, Node b) { return graph_.apply(Op::less, a, b); };
-  const Node rises = graph_.multiply(less(before, clipped), less(before, moved));
-  const Node falls = graph_.multiply(less(clipped, before), less(moved, before));
+  const Node rises = graph_.multiply(less(before, clipped), less(zero, change));
+  const Node falls = graph_.multiply(less(clipped, before), less(change, zero));
   is_undecided_ = graph_.add(is_undecided_, graph_.add(rises, falls));
   clipped_.emplace(name, place);
 }

@@ -42,7 +42,7 @@ class NeuronStep {
   Signs signs_of(const InputPort& port, Signs sums, bool has_partner) const;
   void receive(const Handler& handler);
   void receive_each(const Handler& handler, Node sum, int sign);
-  void watch_bound(const std::string& name, Place place, Node before, Node clipped, Node moved);
+  void watch_bound(const std::string& name, Place place, Node before, Node clipped, Node change);
   std::optional<Value> call(const Expression& call);
   Value draw(const Expression& call);
   Node uniform();

@@ -6,6 +6,7 @@ import re
 import shutil
 
 import pytest
+from known_bugs import demand, open_bug
 
 COPYING = """model cell:
     parameters:
@@ -232,12 +233,33 @@ def test_plan_counts_each_coefficient_that_a_drawn_parameter_enters(lab):
     assert planned_bytes("uniform(1, 2)") - planned_bytes(1.5) == pytest.approx(size * count**2 * 8, rel=0.1)
 
 
+def run_with_two_spikes(lab, command, first, weight, further=""):
+    (lab.path / "a.nestml").write_text(
+        f"model m:\n state:\n  x real = {first}\n input:\n  spikes <- spike\n"
+        f" onReceive(spikes):\n  x = min(10, max(0, x + get_weight(spikes, t)))\n{further}"
+    )
+    write(lab, 'model = "a.nestml"', duration=4)
+    spike = f'{{ model = "spike_generator", target = "n", spike_times = [1], weight = {weight} }}'
+    with (lab.path / "model.toml").open("a") as file:
+        file.write(f"stimulus = [{spike}, {spike}]\n")
+    return lab.call(command, "model.toml", "--out", "run", expect=None)
+
+
+@open_bug(2955, "a spike of weight 0 does not run onReceive")
+def test_a_spike_of_weight_0_meets_the_bound(lab):
+    done = run_with_two_spikes(lab, "run", -5, 0)
+    demand("onReceive" in done.stderr or last_sample(lab, "run") == 0)
+
+
 @pytest.mark.parametrize("command", ["run", "reference"])
 @pytest.mark.parametrize(
     ("first", "weight", "further", "last"),
     [
         (-5, 1, "", None),
         (15, -1, "", None),
+        ("-1e20", 1, "", None),
+        ("1e20", -1, "", None),
+        ("-inf", 1, "", None),
         (-5, 1, " onCondition(t > 0 ms):\n  x = -5\n", None),
         (-5, -1, "", 0),
         (15, 1, "", 10),
@@ -247,15 +269,7 @@ def test_plan_counts_each_coefficient_that_a_drawn_parameter_enters(lab):
     ],
 )
 def test_spikes_meet_a_bound_as_if_one_by_one_or_the_run_stops(lab, command, first, weight, further, last):
-    (lab.path / "a.nestml").write_text(
-        f"model m:\n state:\n  x real = {first}\n input:\n  spikes <- spike\n"
-        f" onReceive(spikes):\n  x = min(10, max(0, x + get_weight(spikes, t)))\n{further}"
-    )
-    write(lab, 'model = "a.nestml"', duration=4)
-    spike = f'{{ model = "spike_generator", target = "n", spike_times = [1], weight = {weight} }}'
-    with (lab.path / "model.toml").open("a") as file:
-        file.write(f"stimulus = [{spike}, {spike}]\n")
-    done = lab.call(command, "model.toml", "--out", "run", expect=None)
+    done = run_with_two_spikes(lab, command, first, weight, further)
     if last is None:
         assert done.returncode != 0 and "x at a.nestml:6" in done.stderr
     else:
