@@ -400,3 +400,22 @@ nest.Simulate(1)
     assert written.returncode == 0, written.stderr
     (tmp_path / "cell.nestml").unlink()
     spikemux.run(tmp_path / "model.toml", tmp_path / "run", workers=1, progress=False)
+
+
+@pytest.mark.parametrize("before", ["", "nest.Simulate(1)"], ids=["at once", "later"])
+def test_an_edited_copy_of_a_scripts_model_keeps_its_text_without_the_file(before, tmp_path):
+    (tmp_path / "cell.nestml").write_text("model cell:\n state:\n  x real = 2\n")
+    text = f"""generate_nest_target("cell.nestml")
+nest.Install("nestmlmodule")
+nest.Create("iaf_psc_exp", params={{"I_e": 123.0}})
+{before}
+nest.Create("cell")
+nest.Simulate(1)
+"""
+    assert run_text(IMPORTS + text, "--out", "kept", folder=tmp_path).returncode == 0
+    (tmp_path / "cell.nestml").unlink()
+    start, edited = tmp_path / "start", tmp_path / "edited.toml"
+    spikemux.program.call("branch", tmp_path / "kept/run-1", "--out", start)
+    edited.write_text((start / "model/model.toml").read_text().replace("= 123.0", "= 321.0"))
+    spikemux.program.call("branch", start, "--model", edited, "--out", tmp_path / "run", "--duration", "3")
+    assert "321.0" in (tmp_path / "run/model/model.toml").read_text()

@@ -62,8 +62,11 @@ void include_nestml_files(toml::table& document, const std::filesystem::path& fo
   for (const char* kind : {"synapse_type", "population"}) {
     for (toml::table* section : sections_of(document, kind)) {
       const auto model = (*section)["model"];
-      if (toml::table* given = model.as_table(); given != nullptr && is_outdated(*given))
+      if (toml::table* given = model.as_table(); given != nullptr && is_outdated(*given)) {
         given->erase("text");
+      } else if (given != nullptr && model["text"] && model["file"].is_string()) {
+        given->insert("text_of", model["file"].value_or(std::string()));  // A script gives none.
+      }
       if (!model || !names_nestml(*model.node()) || model["text"]) continue;
       const auto file = (model.is_table() ? model["file"] : model).value<std::string>();
       if (!file) continue;
