@@ -46,6 +46,7 @@ A quarter of what the program still takes is for allocating and freeing small bl
 ## A recovery of that loop
 
 It was killed after 75 calls and after 754, for [bug 2621](bugs/2621-a-scripts-recovery-grows-with-its-age.md). The peak is that of the rank before the kill, so the later one includes a recovery.
+These figures are from before [bug 2950](bugs/2950-damage-to-a-sealed-log-outlasts-a-recovery.md), whose fix adds one reading of each log.
 
 | | 0.11.0, early | Late | Now, early | Late |
 | --- | ---: | ---: | ---: | ---: |

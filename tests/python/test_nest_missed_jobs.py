@@ -178,6 +178,8 @@ def test_a_sweep_outlasts_the_loss_of_a_disk_after_each_job(tmp_path):
     for place, lost in ("1 1", 1), ("1 3", 0):
         assert job_on((0, 1), SWEEP, tmp_path, ended_in(place))[0][0] == 0
         shutil.rmtree(tmp_path / f"machine-{lost}/kept")
+    # Without any copy, the next job would just begin that trial anew.
+    assert (tmp_path / "machine-1/kept/run-1/run.json").exists()
     assert job_on((0, 1), SWEEP, tmp_path) == [(0, undisturbed(SWEEP, tmp_path)), SERVED]
     assert_equal_runs(tmp_path / "machine-0/kept", tmp_path / "good/kept")
 
