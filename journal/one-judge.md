@@ -49,6 +49,19 @@ These are all steps of ten minutes, over those of equal shares. The slow machine
 
 The figures below 0.95 are of a machine that recovers just as the first move ends. Then the others keep 5% more neurons until a return is due.
 
+## On real processes
+
+`bench/shares/loads.py` ran `areas.py --learning --scale 0.04` with a slow rate of learning for 156 s, on machines of one core of a quiet computer. The cases ran side by side, three times with new seeds.
+
+| Case | Measure | Runs |
+| --- | --- | --- |
+| One of 8 stays slow | The last third's pace, over 0.925 of calm machines' | 0.89, 0.98, 0.97 |
+| One of 4 is slow, for a minute each | All steps, over those of equal shares | **0.92**, 0.95, 0.99 |
+| One of 4, for 4 s each | Moves | None |
+
+In the second row, the first move gained for 45 s. Its shares then cost a fifth for 40 s, until the next move, and so did those of a minute later in the first run. Few machines and a short run are the worst case for that.
+With an earlier form of the rule and a smaller model, calm machines and the load of 4 s did 0.99 to 1.02 of equal shares' steps, in three runs each.
+
 ## What failed
 
 - **Moving as soon as a stretch repays it.** Moves of 10 to 35 s then came just as a minute's load ended, and lost 6 to 11% on 16 machines. Hence the young stretches.
@@ -65,4 +78,5 @@ Blocks that do not divide evenly among the workers were a suspect. In `rehearse`
 - **A rank that is stopped while it waits** holds all up, whatever its share: it must still wake, relay and gather its workers. Fewer workers for a small share, and routes around such a machine, were not tried.
 - **A machine that becomes slow later** waits 80 s if its weights take long to send, and then for the sending. To send early, and to confirm the move only at its stop, would hide the one behind the other. It was not built.
 - **One machine leaves a core later than before:** after about 15 s, where it took 6. After its first move, and if its build takes seconds, it waits for 80.
+- **A slow machine that changes can still cost over 5%,** on few machines or in a short run, as above.
 - **The budget counts a fault that strikes a move's pause,** so the next move then waits 20 times as long as that took.
