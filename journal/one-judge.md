@@ -62,8 +62,11 @@ The figures below 0.95 are of a machine that recovers just as the first move end
 In the second row, the first move gained for 45 s. Its shares then cost a fifth for 40 s, until the next move, and so did those of a minute later in the first run. Few machines and a short run are the worst case for that.
 With an earlier form of the rule and a smaller model, calm machines and the load of 4 s did 0.99 to 1.02 of equal shares' steps, in three runs each.
 
+One machine of four cores left a busy core, and took it back 13 to 16 s after the loop had ended. But it left only 2 to 7 s after the loop had begun, 20 s into the run. Presumably the other cases' start had crowded it before; that was not checked.
+
 ## What failed
 
+- **A rank's own test of whether a change of cores had lasted,** on one machine too. Under uneven load the judge stopped the run, and the rank changed nothing.
 - **Moving as soon as a stretch repays it.** Moves of 10 to 35 s then came just as a minute's load ended, and lost 6 to 11% on 16 machines. Hence the young stretches.
 - **A quarter for every young stretch.** That kept within 5% of equal shares in all rows, but on 16 real machines the first move was decided after 83 s. A run's first move can now replay from step 0 and send nothing, and that is cheapest early.
 - **Young stretches without the limit of 30 s.** On four real processes, a move after 46 s cost 14% and 6% in two of three runs of 150 s.

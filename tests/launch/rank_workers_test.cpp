@@ -149,7 +149,7 @@ TEST(RankWorkers, AllTakeTheirCoresBackInOneStop) {
 }
 
 TEST(RankWorkers, UseAStopOnlyForWhatHasLasted) {
-  MadeUpRank rank({1005});
+  MadeUpRank rank({1005}, {}, 2);
   rank.stand(15s);
   EXPECT_EQ(rank.live_a_second({}), 0) << "a stop makes no core idle";
   for (const int seconds : {3, 6}) {
@@ -157,6 +157,14 @@ TEST(RankWorkers, UseAStopOnlyForWhatHasLasted) {
     rank.stand(2s);
     EXPECT_EQ(rank.workers(), seconds == 3 ? 15 : 16);
   }
+}
+
+TEST(RankWorkers, UseTheStopThatTheJudgeHasMadeForThem) {
+  MadeUpRank rank;
+  for (int second = 0; second < 15; ++second)
+    rank.live_a_second(second % 2 == 0 ? one_busy_loop() : Weather());
+  rank.stand(2s);
+  EXPECT_EQ(rank.workers(), 15);
 }
 
 TEST(RankWorkers, LeaveOnlyAsManyAsAreStillLacking) {

@@ -27,10 +27,11 @@ RankWorkers::RankWorkers(const Settings& settings, Machine machines, Worker work
       binding_(binding),
       tell_(std::move(tell)),
       senses_(std::move(senses)),
+      is_one_machine_(machines == 1),
       may_change_(settings.workers == 0 && settings.engine.compression != Compression::off &&
                   may_leave(1, cores.size())) {
   // Several machines make no stop to take a core back, and each that lacks one slows all.
-  const Duration lasting = machines > 1 ? 3s : 150ms;
+  const Duration lasting = is_one_machine_ ? 150ms : 3s;
   std::vector<unsigned> taken = may_change_ ? senses_.find_taken(cores, lasting) : std::vector<unsigned>();
   if (!may_leave(taken.size(), most_)) taken.clear();
   start_without(std::move(taken));
@@ -92,7 +93,8 @@ double RankWorkers::end_period(const Figures& figures) {
 }
 
 void RankWorkers::change_if_due(const std::function<void()>& drop_engine) {
-  if (better_s_ < least_better_s) return;
+  // On one machine the stop is for the cores, so the judge has seen it last.
+  if (better_s_ == 0 || (!is_one_machine_ && better_s_ < least_better_s)) return;
   drop_engine();
   start_without(better_left_);
 }

@@ -71,6 +71,7 @@ class RankWorkers final : public Workers {
   Binding& binding_;
   Tell tell_;
   CoreSenses senses_;
+  bool is_one_machine_;
   bool may_change_;
   std::vector<unsigned> left_;
   std::vector<unsigned> better_left_;  // in place of those, as last found
