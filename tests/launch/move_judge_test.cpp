@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "launch/judged_run.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -135,6 +136,11 @@ TEST(MoveJudge, ASlowMachineThatChangesEveryMinuteCostsAtMostFivePercent) {
       EXPECT_GT(gain_in(600, cluster, in_turns(16, 60, 2.5, begun_s)), 0.95) << cost.lost_s << " " << begun_s;
     }
   }
+}
+
+TEST(MoveJudge, ASlownessThatEndsWithTheFirstMoveCostsAtMostFivePercent) {
+  const double gain = gain_in(150, {.move = {4, 1}}, in_turns(4, 60, 2.5, 40));
+  SKIP_AS_OPEN_BUG(2870, gain, between(0.7, 0.95));
 }
 
 TEST(MoveJudge, MovesButTheFirstTakeAtMostFivePercentWhateverWasGuessed) {
