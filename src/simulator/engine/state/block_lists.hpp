@@ -26,8 +26,8 @@ class BlockLists {
     stream_records([&](const auto& take) { list_runs(take); },
                    [&, cursors = cursors_.data()](const LearningRecords piece) {
                      pair_with_lists(
-                         piece, piece.all(), [=](std::uint32_t nth) -> double*& { return cursors[nth]; },
-                         pair);
+                         piece, piece.size, std::identity(),
+                         [=](std::uint32_t nth) -> double*& { return cursors[nth]; }, pair);
                    });
   }
 

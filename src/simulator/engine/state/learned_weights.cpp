@@ -81,7 +81,7 @@ class WeightLists {
             const auto cursor_of = [=](std::uint32_t position) -> double*& {
               return cursors[(position >> index_bits) * width + nth_of(position)];
             };
-            if (has_all) return pair_with_lists(piece, piece.all(), cursor_of, pair);
+            if (has_all) return pair_with_lists(piece, piece.size, std::identity(), cursor_of, pair);
             std::array<std::size_t, records_per_piece> chosen;
             std::size_t count = 0;
 #pragma GCC unroll 8
@@ -90,7 +90,8 @@ class WeightLists {
               const std::uint32_t position = piece.target(i);
               count += (nth_of(position) < width ? 1 : 0) & (is_chosen != nullptr ? is_chosen[position] : 1);
             }
-            pair_with_lists(piece, std::span(chosen).first(count), cursor_of, pair);
+            pair_with_lists(
+                piece, count, [&](std::size_t nth) { return chosen[nth]; }, cursor_of, pair);
           });
     });
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <ranges>
+#include <functional>
 
 #include "simulator/engine/rows/packed_record.hpp"
 #include "simulator/engine/rows/synapse_store.hpp"
@@ -36,8 +36,6 @@ struct LearningRecords {
       pair(own_after(weight(i)), in_list[1]);
   }
 
-  auto all() const { return std::views::iota(std::size_t{0}, size); }
-
   std::size_t size = 0;
   std::byte* bytes = nullptr;
   std::size_t stride = 0;
@@ -52,21 +50,21 @@ inline constexpr std::size_t records_per_piece = 64;
 /// A list's next line is asked for so many doubles ahead.
 inline constexpr std::size_t list_lead = line_bytes / sizeof(double);
 
-/// Calls pair(in_store, in_list) for the `chosen` records of a piece, and moves on cursor_of(target) for
-/// each. All their places in the lists are asked for first, since stores that miss the cache wait for each
-/// other.
+/// Calls pair(in_store, in_list) for the first `count` records that chosen(nth) picks from a piece, and moves
+/// on cursor_of(target) for each. All their places in the lists are asked for first, since stores that miss
+/// the cache wait for each other.
 template <class Chosen, class CursorOf, class Pair>
-void pair_with_lists(const LearningRecords& piece, const Chosen& chosen, const CursorOf& cursor_of,
-                     Pair pair) {
+void pair_with_lists(const LearningRecords& piece, std::size_t count, const Chosen& chosen,
+                     const CursorOf& cursor_of, Pair pair) {
   std::array<double*, records_per_piece> places;
-  for (double** place = places.data(); const std::size_t i : chosen) {
-    double*& cursor = cursor_of(piece.target(i));
-    prefetch_to_write(*place++ = cursor);
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    double*& cursor = cursor_of(piece.target(chosen(nth)));
+    prefetch_to_write(places[nth] = cursor);
     __builtin_prefetch(cursor + list_lead, 0,
                        2);  // not into the first cache, which has no room for all lists
     cursor += piece.doubles;
   }
-  for (double** place = places.data(); const std::size_t i : chosen) piece.pair_with(i, *place++, pair);
+  for (std::size_t nth = 0; nth < count; ++nth) piece.pair_with(chosen(nth), places[nth], pair);
 }
 
 /// Calls visit(piece) for all records that list(take) gives to `take`, in that order. Each piece is asked for
