@@ -208,6 +208,11 @@ def test_nor_do_they_if_the_pointers_cannot_be_read(lab, own_home, spoil):
     assert "cannot tell whether" in refusal(resume_all(cluster, "--duration", 70))
     branch = ("branch", "run", "--out", "branch", "--hosts", "localhost", "--duration", 70)
     assert "cannot tell whether" in lab.call(*branch, expect=2).stderr
+    on_both = [
+        lab.start("branch", folder, "--out", f"branch{each}", *cluster.host_options(each), "--duration", 70)
+        for each, folder in enumerate(cluster.folders)
+    ]
+    assert "cannot tell whether" in refusal(on_both)
     lab.call(*branch, LOST_STEPS)
 
 

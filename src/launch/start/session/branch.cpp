@@ -231,6 +231,7 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     reservation = {obstacle, max_step, /*is_void_if_kept=*/true};
     return nullptr;
   }
+  bool lacks_pointer = false;
   const auto read = [&] {
     const Manifest manifest = intact_manifest(folder);
     auto point = std::make_unique<BranchPoint>(folder, manifest, request.from_step);
@@ -239,14 +240,19 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Request& request, Rank memb
     point->ambiguous_gains_ = conversion::doubtful_gains(folder, judged, point->model());
     point->ambiguous_gains_.insert(judged.scripts_gains.begin(), judged.scripts_gains.end());
     point->doubt_ = doubt_about_duration(folder, manifest);
-    point->is_kept_step_ = point->find_kept_step(request, members, is_live);
-    if (!point->is_kept_step_) point->find_last_step(request, members, reservation);
+    try {
+      point->is_kept_step_ = point->find_kept_step(request, members, is_live);
+      if (!point->is_kept_step_) point->find_last_step(request, members, reservation);
+    } catch (const UnreadPointer&) {
+      lacks_pointer = true;
+      throw;
+    }
     return point;
   };
   auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
   if (point) return point;
   if (const Step reached = step_reached_in(folder); reached > 0)
-    reservation = {why, reached - 1, /*is_void_if_kept=*/true};
+    reservation = {why, lacks_pointer ? max_step : reached - 1, /*is_void_if_kept=*/true};
   return nullptr;
 }
 

@@ -76,7 +76,7 @@ std::optional<WitnessName> witness_of_origin(const Request& request, const Path&
   const std::optional<WitnessName> pointed = pointed_witness(options, run.run, steps.epoch);
   return pointed ? pointed : steps.witness;
 } catch (const WitnessAway& away) {
-  throw InputError(fmt::format(
+  throw UnreadPointer(fmt::format(
       "cannot tell whether {} has gone further on other disks: {}; mend that, or add --accept-lost-steps to "
       "begin at this folder's last step",
       folder.string(), away.what()));

@@ -8,6 +8,11 @@
 
 namespace spikemux::launch {
 
+/// A pointer may name a later witness than a branch's origin does. No other machine can rule that out.
+struct UnreadPointer : InputError {
+  using InputError::InputError;
+};
+
 /// Without the user's word and the machine's memory, which change while the command goes on. `stored` is the
 /// witness that the folder names. Throws InputError for a bad address.
 WitnessOptions witness_options(const Request& request, const Manifest& run, const Settings& settings,
