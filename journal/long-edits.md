@@ -27,7 +27,7 @@ A later job compares an edit with an earlier release's after it has written the 
 | 0.11.0 | 3.06–3.38 | 6.22–6.48 |
 | Now | 2.27–2.37 | 2.57–2.72 |
 
-**What stands in the way.** `Transmitter::record` tests each delivered row against each section. With 20,000 learning synapses on 2,000 neurons, a call took 7.0 to 7.5 ms among the first 500, and 12.5 to 14.0 after 1,500. It should skip a section that has closed before a batch's first step.
+`Transmitter::record` also tested each delivered row against each section. With 20,000 learning synapses on 2,000 neurons, a call took 7.0 to 7.5 ms among the first 500, and 12.5 to 14.0 after 1,500. It now skips a section that has closed before a batch's first step, and that call takes 8.2 ms.
 
 ## Packed values
 

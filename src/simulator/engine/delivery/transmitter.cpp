@@ -181,7 +181,10 @@ void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const 
 void Transmitter::record(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
   SynapseStore& store = network_.stores()[type];
+  Step earliest = max_step;
+  for (const RowSpike& row : rows) earliest = std::min(earliest, row.step);
   for (const Recorder* recorder : recorders_) {
+    if (recorder->stop < earliest) continue;  // A script's loop may have closed thousands.
     for (std::size_t end = 0; const RowSpike& row : rows) {
       const std::size_t first = std::exchange(end, end + row.count);
       if (!records(*recorder, network_.row_types().model_type(type), {row.step, row.source})) continue;
