@@ -38,6 +38,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [hand-over](hand-over.md) | The library's workers hand deliveries to each other in rounds, through lanes that swap. | |
 | [pending-input](pending-input.md) | Pending input was summed in a ring of up to 2 MB for each worker, and queued above that. | [rows-for-the-process](rows-for-the-process.md) |
 | [delivery-by-deadline](delivery-by-deadline.md) | Rows were read in pieces, so that late input could wait for the next exchange. | [rows-for-the-process](rows-for-the-process.md) |
+| [parts-of-pulled-spikes](parts-of-pulled-spikes.md) | With blocks too, a machine delivers what has come, and adds up its next input, while it waits for the last frame. | |
 | [rows-for-the-process](rows-for-the-process.md) | A source has one row in a process. Any worker reads it, and queues its deliveries by tile. | |
 | [short-rows](short-rows.md) | The heads of each worker's queues lie on pages of their own, and worker 0 begins every exchange. | |
 | [blocks](blocks.md) | Where a cost model expects a gain, each block of neurons has its own rows and sums. | In part: [pooled-feeds](pooled-feeds.md), [meetings](meetings.md) |
@@ -83,6 +84,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [correlated-noise](correlated-noise.md) | Correlated noise is drawn by bridges, so it too is a function of the step. |
 | [recorders](recorders.md) | A sample splits a subgroup's steps, or the interval, so the kernels know nothing of recorders. |
 | [nestml-listed-forms](nestml-listed-forms.md) | A NESTML text whose meaning would be a guess is refused, while stored runs with it still open. |
+| [speed-of-nestml-neurons](speed-of-nestml-neurons.md) | This speeds up neurons that draw random numbers, and the solver of users' equations. |
 
 ## Learning
 
@@ -133,6 +135,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [spatial-scripts](spatial-scripts.md) | Only the program knows masks, and a script asks it for positions and pairs. | |
 | [short-lists](short-lists.md) | Thousands of short lists of connections are bundled into a few projections. | |
 | [scripts-after-any-fault](scripts-after-any-fault.md) | Each trial has one folder, and after a fault a script does what a later job does. | |
+| [a-scripts-age](a-scripts-age.md) | A recovery starts from a summary of a script's edits, and copies only the end of its logs. | |
+| [long-edits](long-edits.md) | An edit packs its long arrays, and writes its order as ranges. | |
 
 ## Checkpoints
 
@@ -153,9 +157,12 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [shortcuts](shortcuts.md) | Fresh slices take any spare room, and survivors of a loss skip ahead by them. Bases are no longer written. | |
 | [slices-for-scripts](slices-for-scripts.md) | A script's run stores slices, and a change of its learning begins a new chain. | |
 | [planning-brief-checkpoints](planning-brief-checkpoints.md) | `plan` prints a brief checkpoint's usual size, keeps room for its worst, and counts individual synapses. | |
-| [live-moves](live-moves.md) | Learned weights go from memory to memory beside the run, and only the neurons that have arrived are replayed. | |
+| [live-moves](live-moves.md) | Learned weights go from memory to memory beside the run, and only the neurons that have arrived are replayed. | In part: [cheap-moves](cheap-moves.md), [one-judge](one-judge.md) |
 | [shared-folder](shared-folder.md) | A rank checks its right once for a save, and the members enter a folder side by side. | |
 | [gathering-and-replaying](gathering-and-replaying.md) | This shortens the gathering and the replay of weights, so that fewer need to be saved. | |
+| [cheap-moves](cheap-moves.md) | An engine takes the rows of the blocks that stay, and an early move replays its arrivals from step 0 in place of sending them. | |
+| [cheap-saving](cheap-saving.md) | Where a save's time goes on real machines, and what shortened it. | |
+| [a-faster-replay](a-faster-replay.md) | The replay's limit, what brought it nearer, and what lost. | |
 | [a-record-of-any-age](a-record-of-any-age.md) | A recovery leaves the record unread, its copies are spread over all disks, and readers decode on all cores. | |
 | [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
 | [every-copy-after-a-recovery](every-copy-after-a-recovery.md) | A recovery restores every copy of slices, the record and kept steps. | |
@@ -235,9 +242,10 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | --- | --- | --- |
 | [waiting](waiting.md) | A machine delivers the frames that have come while it waits for the rest. | In part: [background-exchange](background-exchange.md), [balancing](balancing.md) |
 | [the-tail](the-tail.md) | This finds what makes the slowest intervals slow. Of its remedies, hubs remain for machines of one core. | In part: [balancing](balancing.md) |
-| [balancing](balancing.md) | Machines begin with shares that follow their cores, and move them later if that repays its cost. They used to time themselves first. | |
+| [balancing](balancing.md) | Machines begin with shares that follow their cores, and move them later if that repays its cost. They used to time themselves first. | In part: [one-judge](one-judge.md) |
 | [binding](binding.md) | The rule for binding workers counts physical cores, and each worker touches its own memory first. | |
-| [taken-cores](taken-cores.md) | A rank builds for fewer workers while other programs keep some of its cores busy. | |
+| [taken-cores](taken-cores.md) | A rank builds for fewer workers while other programs keep some of its cores busy. | In part: [one-judge](one-judge.md) |
+| [one-judge](one-judge.md) | One rule decides on every move, by differences that have lasted and by measured costs. Shares follow each machine's slow intervals. | |
 
 ## Measuring
 
@@ -250,6 +258,8 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cliffs](cliffs.md) | A suite of drawn models is compared with a cost model, to find those that are far too slow. | |
 | [freed-memory](freed-memory.md) | Slow intervals on virtual machines came from memory that the run before had freed. | |
 | [where-the-time-goes](where-the-time-goes.md) | At the target's size, saving and the last machine take four fifths of the time. | |
+| [0.10.0-on-64-machines](0.10.0-on-64-machines.md) | The tail sets the pace of the full-size run, its tuning makes that worse, and a thousand launchers fall into a storm of calls. | |
+| [halving-the-full-size-run](halving-the-full-size-run.md) | What the judge, cheaper moves, early delivery and cheaper saves gain on real machines, and what stands in the way. | |
 | [faults-on-real-machines](faults-on-real-machines.md) | What a lost machine and a robbed one cost on eight real machines. | |
 | [real-machines](real-machines.md) | Learning areas ran on real machines, to answer what a rehearsal cannot. | |
 
@@ -271,7 +281,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 
 ## Records of releases
 
-- These files list what a release's fixes cost in time and room: [cost-of-0.8.0](cost-of-0.8.0.md), [cost-of-0.8.1](cost-of-0.8.1.md), [cost-of-0.8.2](cost-of-0.8.2.md).
+- These files list what a release's fixes cost in time and room: [cost-of-0.8.0](cost-of-0.8.0.md), [cost-of-0.8.1](cost-of-0.8.1.md), [cost-of-0.8.2](cost-of-0.8.2.md), [cost-of-0.11.0](cost-of-0.11.0.md).
 - [bench/lost_designs](../bench/lost_designs/README.md) keeps the code of trials that are in no commit.
 - [check-of-0.10.0](check-of-0.10.0.md) has the earlier bugs' scripts, the runs of earlier releases and NEST's examples on that release.
 - [second-check-of-changed-tests](second-check-of-changed-tests.md) has a second reader's verdict on each test that 0.8.0 changed.

@@ -11,18 +11,18 @@ Older files say *host* both for a machine and for an application of the library.
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
 | [Checkpoints and folders](#checkpoints-and-folders) | 2 | 146 |
-| [Disk space](#disk-space) | 6 | 38 |
-| [Earlier releases](#earlier-releases) | 0 | 60 |
+| [Disk space](#disk-space) | 4 | 41 |
+| [Earlier releases](#earlier-releases) | 0 | 61 |
 | [Edge files](#edge-files) | 0 | 47 |
-| [Forecasts and memory](#forecasts-and-memory) | 2 | 27 |
-| [Models and their simulation](#models-and-their-simulation) | 2 | 97 |
-| [PyNEST scripts](#pynest-scripts) | 10 | 302 |
+| [Forecasts and memory](#forecasts-and-memory) | 1 | 28 |
+| [Models and their simulation](#models-and-their-simulation) | 1 | 101 |
+| [PyNEST scripts](#pynest-scripts) | 5 | 311 |
 | [Reading results](#reading-results) | 1 | 57 |
-| [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 147 |
+| [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 4 | 126 |
+| [Starting and failing machines](#starting-and-failing-machines) | 3 | 128 |
 | [The Python package](#the-python-package) | 0 | 22 |
-| [The command line](#the-command-line) | 1 | 9 |
+| [The command line](#the-command-line) | 0 | 10 |
 | [The library](#the-library) | 0 | 47 |
 
 ## Branches
@@ -282,9 +282,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [615](615-uneven-slices-fill-the-disk.md) **Open:** uneven slices fill a disk that has the stated room
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
 - [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
-- [2844](2844-a-focal-input-outgrows-the-plan.md) **Open:** a focal input on a sheet outgrows the plan
 - [2845](2845-a-volley-before-each-save.md) **Open:** a volley just before each save outgrows the plan
-- [2846](2846-an-earlier-releases-weights-digest-is-lost.md) **Open:** a repeated command erases an earlier release's `weights_digest`
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
 - [267](267-three-bases.md) a run needed room for three bases
@@ -323,6 +321,9 @@ Older files say *host* both for a machine and for an application of the library.
 - [2841](2841-an-old-disk-after-a-kill-in-a-save.md) an old disk breaks the budget after a kill in a save
 - [2842](2842-a-run-in-legs-outgrows-the-plan.md) a run in legs outgrows the plan
 - [2843](2843-a-sampler-on-a-spatial-outdegree.md) a sampler on the targets of a spatial `fixed_outdegree` outgrows the plan
+- [2844](2844-a-focal-input-outgrows-the-plan.md) a focal input on a sheet outgrows the plan
+- [2846](2846-an-earlier-releases-weights-digest-is-lost.md) a repeated command erases an earlier release's `weights_digest`
+- [2862](2862-many-areas-are-never-balanced.md) a model of many areas is never balanced
 
 ## Earlier releases
 
@@ -386,6 +387,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2696](2696-parrots-among-other-targets-raise-no-doubt.md) an old run that had lost spikes to parrots counted as safe
 - [2825](2825-a-newly-seen-bound-misread-stored-input.md) a newly seen bound misread a stored run's pending input
 - [2826](2826-a-newly-seen-bound-locked-a-stored-run.md) a newly seen bound locked a stored run
+- [2953](2953-an-old-scripts-later-neuron-is-not-judged.md) an old script's run was not named if it created its neuron later
 
 ## Edge files
 
@@ -440,7 +442,6 @@ Older files say *host* both for a machine and for an application of the library.
 ## Forecasts and memory
 
 - [2720](2720-the-plan-leaves-out-awaited-spikes.md) **Open:** the plan leaves out the spikes that synapses of silent sources wait for
-- [2721](2721-the-plan-leaves-out-a-replays-tables.md) **Open:** the plan leaves out a replay's tables
 - [135](135-memory-of-a-cut-interval.md) a last, partial interval took several times the planned memory
 - [136](136-burst-of-doubles.md) a burst of weights that stay doubles passed `plan`'s bound
 - [137](137-memory-of-long-delays.md) with delays of a second, `by-source` took four times the memory, and `plan` was far off
@@ -468,11 +469,11 @@ Older files say *host* both for a machine and for an application of the library.
 - [2623](2623-a-replay-tabulated-every-step-of-a-modulator.md) `weights` of a long dopamine run needed memory for each step
 - [2632](2632-plan-missed-a-linear-models-coefficients.md) plan missed a linear model's coefficients
 - [2698](2698-the-program-outgrew-its-share-of-the-plan.md) the program itself took more memory than `plan` allowed for it
+- [2721](2721-the-plan-leaves-out-a-replays-tables.md) the plan leaves out a replay's tables
 
 ## Models and their simulation
 
-- [2824](2824-a-variable-beyond-its-bound-gets-a-steps-spikes-as-one.md) **Open:** a variable that is beyond its bound gets a step's spikes as one
-- [2831](2831-another-file-in-an-old-copy-runs-the-old-text.md) **Open:** another file in a copy of an earlier release's model runs the old text
+- [2955](2955-a-spike-of-weight-0-does-not-meet-a-bound.md) **Open:** a spike of weight 0 does not clip a variable
 - [1](1-copies-of-an-unused-type.md) copies of an unused `tsodyks2_synapse` type delivered wrong weights
 - [60](60-conductances-near-the-threshold.md) `iaf_cond_exp` missed a spike of NEST's, and passed its stated error
 - [61](61-round-plastic-jumps.md) onto `iaf_psc_delta`, a plastic synapse with a round weight delivered only float32
@@ -564,25 +565,24 @@ Older files say *host* both for a machine and for an application of the library.
 - [2821](2821-a-variable-named-id-or-times-replaced-a.md) a variable named id or times replaced a column of a script's events
 - [2822](2822-neurons-shared-a-coefficient-that-differed-in-the.md) neurons shared a coefficient that differed in the sign of 0
 - [2823](2823-a-module-in-the-working-folder-hid-an.md) a module in the working folder hid an installed one
+- [2824](2824-a-variable-beyond-its-bound-gets-a-steps-spikes-as-one.md) a variable that is beyond its bound gets a step's spikes as one
 - [2827](2827-a-remainder-of-a-ratio-of-units-was-too-short.md) a remainder of a ratio of units was too short
 - [2828](2828-a-draws-mean-was-scaled-by-a-ratio-of-units.md) a draw's mean was scaled by a ratio of units
 - [2829](2829-a-normalization-passed-a-bound-on-the-step.md) a normalization passed a bound on the step
 - [2830](2830-a-saved-model-ran-the-old-text-of-a-namesake.md) a saved model ran the old text of a namesake
+- [2831](2831-another-file-in-an-old-copy-runs-the-old-text.md) another file in a copy of an earlier release's model runs the old text
 - [2832](2832-a-recorded-variable-had-the-name-of-a-column.md) a recorded variable had the name of a column
 - [2833](2833-a-ratio-of-units-lost-its-factor-in-a-kernel.md) a ratio of units lost its factor in a kernel or a spike
+- [2954](2954-a-huge-variable-hides-spikes-beyond-its-bound.md) a huge variable hid spikes that met it beyond its bound
+- [2956](2956-a-scripts-run-stores-no-text-of.md) an edited copy of a script's model was refused once its NESTML file had changed
 
 ## PyNEST scripts
 
-- [2589](2589-aeif-fires-other-spikes-than-in-nest.md) **Open:** an `aeif` neuron with a `Delta_T` of 0 fires fewer spikes than in NEST
 - [2595](2595-a-copy-of-a-status-lacks-keys.md) **Open:** a loop over a status lacks keys without a word
-- [2621](2621-a-scripts-recovery-grows-with-its-age.md) **Open:** a script's recovery grows with its age
-- [2745](2745-a-new-first-disk-and-the-recorders-files.md) **Open:** with a new first disk, a script refuses its recorders' files
-- [2750](2750-a-sweep-does-not-mend-its-finished-trials.md) **Open:** a sweep does not mend its finished trials
-- [2752](2752-resume-and-a-machine-that-missed-a-short-job.md) **Open:** resume refuses a machine that missed a script's short job
 - [2800](2800-a-reward-within-a-sources-slice.md) **Open:** a reward in the slice of a source's spike acts a little later than in NEST
 - [2801](2801-a-pairing-that-nest-forgets.md) **Open:** a dopamine pairing counts twice where NEST has forgotten the spike
-- [2860](2860-a-plain-job-repeats-the-steps-of-a-side-folder.md) **Open:** a plain later job repeats the steps that a side folder has saved
-- [2861](2861-a-full-disk-empties-a-file-in-a-closed-folder.md) **Open:** a full disk empties a recorder's file in a folder that cannot be written
+- [2930](2930-a-restarted-program-reads-all-answers.md) **Open:** a restarted program reads all of a script's changes and answers
+- [2952](2952-a-sweep-does-not-mend-a-damaged-finished-trial.md) **Open:** a sweep does not mend damage in a finished trial
 - [24](24-numpy-repeats-the-draws.md) NumPy with the script's seed repeated the draws of `nest.random`
 - [25](25-later-seed-misses-initial-values.md) a later `rng_seed` did not reach random initial values
 - [26](26-reset-weight-delivers-too-much.md) setting a learned weight back made its deliveries huge
@@ -851,11 +851,13 @@ Older files say *host* both for a machine and for an application of the library.
 - [2586](2586-dopamine-learned-the-other-way.md) near a balance, dopamine depressed where NEST potentiates
 - [2587](2587-dopamine-weights-between-visits.md) dopamine weights differed from NEST's within a slice, or after a new `deliver_interval`
 - [2588](2588-a-random-neurons-noise-depended-on-a-seed.md) a random neuron's noise depended on a seed that was replaced
+- [2589](2589-aeif-fires-other-spikes-than-in-nest.md) an `aeif` neuron with a `Delta_T` of 0 fires fewer spikes than in NEST
 - [2590](2590-a-shortened-list-of-one-gif-neuron.md) a shortened list of one `gif` neuron kept its adaptation
 - [2591](2591-frozen-neurons-went-on.md) frozen neurons reported currents of spikes that they never fired, or an old potential
 - [2592](2592-a-written-model-had-only-the-last-window.md) a written model kept only a `weight_recorder`'s last window
 - [2593](2593-a-kept-run-had-other-samples.md) a kept run had other samples than its script
 - [2594](2594-the-librarys-recordables-were-not-nests.md) the library's recordables were not NEST's
+- [2621](2621-a-scripts-recovery-grows-with-its-age.md) a script's recovery grew with its age
 - [2649](2649-a-failed-trial-bars-a-sweep.md) a trial that failed barred a sweep from going on
 - [2650](2650-a-crash-in-the-last-save.md) a crash in the last save made a finished trial failed
 - [2651](2651-a-gap-among-the-run-folders.md) a gap among the run folders barred a sweep from going on
@@ -879,12 +881,19 @@ Older files say *host* both for a machine and for an application of the library.
 - [2742](2742-a-first-machine-that-missed-a-short-job.md) a first machine that missed a short job barred the script
 - [2743](2743-a-damaged-manifest-barred-a-script.md) a damaged run.json on the first machine barred the script
 - [2744](2744-a-restart-needed-room-for-a-third-copy.md) a restart needed room for a third copy of the answers
+- [2745](2745-a-new-first-disk-and-the-recorders-files.md) with a new first disk, a script refused its recorders' files
 - [2746](2746-a-machine-that-ran-ahead-and-missed-a-job.md) a machine that ran ahead and missed a job barred the script
 - [2747](2747-a-kill-before-a-longer-tau-plus.md) a kill before a longer tau_plus left a run unfinished
 - [2748](2748-the-answer-to-an-earlier-change.md) a former first machine gave the answer to an earlier change
 - [2749](2749-a-later-job-after-a-start-anew.md) after a start anew, every later job was refused
+- [2750](2750-a-sweep-does-not-mend-its-finished-trials.md) a sweep did not mend its finished trials
 - [2751](2751-an-old-first-disk-refused-a-closed-loop.md) an old first disk refused a closed loop
+- [2752](2752-resume-and-a-machine-that-missed-a-short-job.md) resume refused a machine that had missed a script's short job
 - [2802](2802-rules-that-fitted-were-listed.md) a script with 2,049 `Connect`s of their own parameters began a hundred times as slowly
+- [2860](2860-a-plain-job-repeats-the-steps-of-a-side-folder.md) a plain later job repeated the steps that a side folder had saved
+- [2861](2861-a-full-disk-empties-a-file-in-a-closed-folder.md) a full disk emptied a recorder's file in a folder that cannot be written
+- [2950](2950-damage-to-a-sealed-log-outlasts-a-recovery.md) damage to a sealed log outlasted a recovery
+- [2951](2951-a-sweep-does-not-mend-a-backup-of-the-same-epoch.md) a sweep did not mend a backup from the middle of a finished trial
 
 ## Reading results
 
@@ -949,7 +958,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Replaced machines and backups
 
-- [2788](2788-old-disks-take-an-unreadable-pointer-for-none.md) **Open:** old disks take an unreadable pointer for none
+- [2863](2863-a-start-that-reaches-no-pointer.md) **Open:** a start that reaches no pointer goes back to an old step
 - [20](20-woken-machine-takes-an-extension-back.md) a woken machine took an extension back
 - [54](54-woken-machine-is-the-only-witness.md) of two machines, a woken one took saved steps back
 - [151](151-restored-folder-votes-again.md) a restored folder voted again
@@ -1096,6 +1105,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2785](2785-two-branch-jobs-share-a-record.md) two branch jobs of one path share a record
 - [2786](2786-a-backup-ends-a-run-with-a-new-witness.md) a restored backup ends a run that has a new witness
 - [2787](2787-branch-does-not-follow-the-pointer.md) `branch` does not follow the pointer
+- [2788](2788-old-disks-take-an-unreadable-pointer-for-none.md) old disks take an unreadable pointer for none
 - [2789](2789-a-crashed-save-on-one-disk-bars-a-branch.md) a crashed save on one disk bars a branch
 
 ## Slurm and MPI
@@ -1181,9 +1191,8 @@ Older files say *host* both for a machine and for an application of the library.
 ## Starting and failing machines
 
 - [147](147-starved-rank.md) **Open:** a rank that gets no core names others late, or is named itself
-- [2638](2638-each-rank-stops-all-for-its-own-core.md) **Open:** each rank stops all machines for its own core
-- [2639](2639-passing-load-moves-neurons.md) **Open:** passing load moves neurons again and again
 - [2700](2700-the-start-has-one-leader.md) **Open:** at a start, the first machine's link carries the calls of all
+- [2870](2870-outdated-shares-stay-too-long.md) **Open:** outdated shares stay too long
 - [8](8-stop-gives-up-a-slow-save.md) a stop gave up a save that was only slow
 - [50](50-report-of-a-stop-outlives-an-eviction.md) a stop's report outlived an eviction
 - [52](52-launcher-of-another-list-is-let-in.md) a launcher of another run or list was let in
@@ -1300,6 +1309,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [2635](2635-the-test-of-a-cut-keeps-it-cut.md) the test of a short cut keeps a slow link cut
 - [2636](2636-the-alarm-keeps-a-slow-link-full.md) the ranks' alarm keeps a slow link full for ever
 - [2637](2637-a-flapping-first-machine.md) a first machine whose link flaps bars both the eviction and the timeout
+- [2638](2638-each-rank-stops-all-for-its-own-core.md) each rank stops all machines for its own core
+- [2639](2639-passing-load-moves-neurons.md) passing load moves neurons again and again
 - [2666](2666-status-names-every-rank.md) in a shared folder, a cut makes `status` name every rank
 - [2667](2667-the-losing-half-hides-the-run.md) in a shared folder, the losing half of a cut hides the live run from `status`
 - [2668](2668-an-early-pause-without-udp.md) without UDP, an early pause names healthy ranks
@@ -1338,7 +1349,6 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## The command line
 
-- [2695](2695-a-kill-in-a-runaways-stop.md) **Open:** after a kill in a runaway's stop, the run goes on without naming it
 - [163](163-set-with-equals-in-a-name.md) `--set` could not name a section with `=` in its name
 - [184](184-paths-that-are-not-utf8.md) a path that is not UTF-8 was stored wrongly
 - [590](590-printed-command-drops-options.md) the printed command dropped a new `--duration`
@@ -1348,6 +1358,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [1075](1075-a-flags-huge-value.md) a flag's huge value still said only "stoll"
 - [2684](2684-the-printed-command-turns-the-audit-on.md) the printed command turned `--audit=off` into `--audit`
 - [2692](2692-a-fault-changes-what-stop-above-sees.md) a kill or an extension made `--stop-above` miss a runaway, or report a false one
+- [2695](2695-a-kill-in-a-runaways-stop.md) after a kill in a runaway's stop, the run goes on without naming it
 
 ## The library
 
