@@ -180,6 +180,8 @@ struct CheckpointPolicy {
   /// If a recovery has loaded the state, and still checks or copies files after so long, the run simulates
   /// meanwhile: see RunObserver::on_ahead. Not for an application that needs on_recovered() before advance().
   std::optional<Duration> longest_wait_for_copies = {};
+  /// With `may_evict`: one new machine may take a lost one's place, and then has all of its replay.
+  bool has_spares = false;
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.

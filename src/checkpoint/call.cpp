@@ -46,6 +46,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"longest recoveries", static_cast<std::uint64_t>(policy.longest_recovery.count())},
           {"waits for slices", static_cast<std::uint64_t>(policy.longest_wait_for_slices.count())},
           {"waits for copies", policy.longest_wait_for_copies ? 1U : 0U},
+          {"spares", policy.has_spares ? 1U : 0U},
           {"evictions", policy.may_evict ? 1U : 0U},
           {"fresh slices at once", static_cast<std::uint64_t>(policy.fresh_at_once)},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},

@@ -605,8 +605,8 @@ void IntervalLoop::tell_of_slow_copies() {
   if (time <= 2 * so_far_.told_lost_disk) return;
   so_far_.told_lost_disk = time;
   observer_.on_notice(
-      fmt::format("the disks or the network are too slow to make up for a lost disk within {}; "
-                  "that would take about {} s",
+      fmt::format("the disks or the network may be too slow to make up for a lost disk within {}; "
+                  "at the speed of the copies so far, that would take about {} s",
                   in_words(options_.checkpoints.longest_recovery),
                   std::chrono::ceil<std::chrono::seconds>(time).count()));
 }

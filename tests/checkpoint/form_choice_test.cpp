@@ -553,6 +553,44 @@ TEST_F(Forms, ForeseeThatTheHoldersShareTheSendingInAnEviction) {
   }
 }
 
+// Bug 614.
+TEST_F(Forms, ForeseeNoWaitForTheCopiesIfTheRunSimulatesAheadOfThem) {
+  host.is_sliced = true;
+  host.bytes = 8'700'000'000;
+  policy.slices_at_once = 8;
+  policy.longest_wait_for_copies = 2s;
+  const checkpoint::Context many{communicator, disk, "unused", context.placement, 1, 0, make_machines(8, 8)};
+  for (const auto& [may_evict, has_spares, link, recovery_s] :
+       {std::tuple(true, false, 8s, 0), std::tuple(true, false, 21s, 163), std::tuple(true, true, 21s, 187),
+        std::tuple(false, false, 21s, 187)}) {
+    policy.may_evict = may_evict;
+    policy.has_spares = has_spares;
+    log = checkpoint::SpikeLog(context.placement, 0, step = 0);
+    choice.emplace(many, policy, host, checkpoint::StartingPoint());
+    for (int save = 0; save < 2; ++save) {
+      after(9s);
+      choice->on_link_stored(link);
+    }
+    EXPECT_NEAR(choice->excessive_recovery_of_a_disk() / 1.0s, recovery_s, 0.1);
+    choice.reset();
+  }
+}
+
+TEST_F(Forms, LeaveASpareNoLongerAReplayThanTheRecoveryAllows) {
+  host.is_sliced = host.has_shortcuts = true;
+  host.bytes = 8'700'000'000;
+  policy.may_evict = policy.has_spares = true;
+  const checkpoint::Context many{communicator, disk, "unused", context.placement, 1, 0, make_machines(8, 8)};
+  choice.emplace(many, policy, host, checkpoint::StartingPoint());
+  while (step < 5000) {
+    after(9s);
+    choice->on_saved(3s);
+    choice->on_link_stored(2s * std::popcount(choice->chosen_slices()));
+  }
+  EXPECT_NEAR(choice->expected_replay() / 1.0s, 80, 14);
+  choice.reset();
+}
+
 TEST_F(Forms, StoreAllSlicesOnceInAGivenPeriod) {
   host.is_sliced = true;
   policy.replayable = CheckpointPolicy::Replayable::replayed;

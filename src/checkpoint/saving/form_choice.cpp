@@ -99,16 +99,22 @@ double shares_on_disk(const Context& context) {
   return sources_in_slices(context) / std::max<double>(1, context.placement.count_on(context.rank()));
 }
 
-/// After a lost disk, in times a machine's slices. A new disk fetches its own and its copy of another's. In
-/// an eviction, the holders share out the sending of both, and of the shards that the others adopt.
+/// Whether the others share out a lost machine's neurons. Otherwise one new machine gets them all.
+bool shares_out(const CheckpointPolicy& policy) { return policy.may_evict && !policy.has_spares; }
+
+/// What the run waits for after a lost disk, in times a machine's slices: the lost neurons' own, and two more
+/// for the copies unless it simulates ahead of those. A new disk gets two in all. In an eviction, the holders
+/// share out the sending.
 double shares_on_busiest_link(const Context& context, const CheckpointPolicy& policy) {
-  if (!policy.may_evict || context.sites.count() < 3) return 2;
+  const bool waits_for_copies = !policy.longest_wait_for_copies;
+  if (!policy.may_evict || context.sites.count() < 3) return waits_for_copies ? 2 : 1;
+  const double fetched = shares_out(policy) ? 1 - 1.0 / (context.sites.count() - 1) : 1;
   const std::span<const CopyLayout> turns = context.ring.sliced();
   const auto holder_in = [&](const CopyLayout& turn) { return turn.holders_for(context.rank()).front(); };
   std::ptrdiff_t most = 0;
   for (const CopyLayout& turn : turns)
     most = std::max(most, std::ranges::count(turns, holder_in(turn), holder_in));
-  return (3 - 1.0 / (context.sites.count() - 1)) * static_cast<double>(most) /
+  return (fetched + (waits_for_copies ? 2 : 0)) * static_cast<double>(most) /
          static_cast<double>(turns.size());
 }
 
@@ -307,9 +313,9 @@ void FormChoice::choose_fresh(Step step, const Votes& votes, const Room& room, b
 /// With fresh links, only a lost disk has this replay, and it goes on while the new disk is filled.
 Duration FormChoice::allowed_replay() const {
   if (!keeps_all_fresh_) return longest_replay_;
-  Duration allowed = 2 * copying_time_.value();
+  Duration allowed = (policy_.may_evict || !policy_.longest_wait_for_copies ? 2 : 1) * copying_time_.value();
   if (policy_.may_evict) {
-    if (!takes_shortcuts_) return longest_replay_;
+    if (!takes_shortcuts_ || !shares_out(policy_)) return longest_replay_;
     // All others share the lost machine's replay, and each adds that of its own fresh links.
     const Machine adopters = std::min(context_.sites.count() - 1, most_adopters);
     allowed =
@@ -347,11 +353,18 @@ void FormChoice::on_link_sent(Duration time) {
   if (width >= 1) whole_cost_.add(last_copying_time_);
 }
 
-/// The busiest link sets the time, and the replay goes on beside it.
+/// The replay goes on beside the fetching. Its work grows with each slice that has come, so its last part is
+/// left when all are there.
 Duration FormChoice::excessive_recovery_of_a_disk() const {
   const auto fetching =
       std::chrono::duration_cast<Duration>(shares_on_busiest_link(context_, policy_) * copying_time_.value());
-  const Duration recovery = time_to_notice + build_ + fetching + last_period_;
+  const Duration replay =
+      shares_out(policy_) ? std::min(expected_replay_, longest_replay_) : expected_replay_;
+  const Duration both =
+      policy_.longest_wait_for_copies && fetching < 2 * replay
+          ? replay + std::chrono::duration_cast<Duration>(fetching * (0.25 * fetching / replay))
+          : fetching;
+  const Duration recovery = time_to_notice + build_ + both + last_period_;
   const bool is_by_fetching = fetching > longest_replay_on(policy_, 1, build_);
   return is_by_fetching && recovery > policy_.longest_recovery ? recovery : Duration();
 }

@@ -113,6 +113,7 @@ class RankRun {
     if (!sim::can_replay(job_.model)) options.checkpoints.replayable = CheckpointPolicy::Replayable::copied;
     // A script's logs are put right only at the end of a recovery.
     if (!steered_) options.checkpoints.longest_wait_for_copies = std::chrono::seconds(2);
+    options.checkpoints.has_spares = job_.settings.spares > 0;
     options.left_out = job_.evicted;
     options.racks = job_.settings.racks;
     options.witness.accepts_missing_disks = consent.missing_disks;
