@@ -87,6 +87,6 @@ On several disks the room is as before. With slices on one disk, only the brief 
 
 ## What is left
 
-- A recovery's time grows with the record and with the kept steps, and `--recover-within` does not count either. Reading them beside the build and the replay would hide most of it.
+- A recovery's time grows with the record and with the kept steps. The run has since learned to [simulate meanwhile](simulating-before-the-copies.md).
 - Old damage to the first disk's stripes can fail a reader until the hourly round has mended it. It costs no step.
-- After an eviction without named racks, the copies first go to any disk, and then move apart one link at a time.
+- After an eviction without named racks, the copies first went to any disk, and then moved apart one link at a time. They now do so only on tight disks.

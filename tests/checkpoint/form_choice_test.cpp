@@ -5,6 +5,7 @@
 
 #include "checkpoint/saving/fresh_choice.hpp"
 #include "checkpoint/toy_run.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -589,6 +590,19 @@ TEST_F(Forms, LeaveASpareNoLongerAReplayThanTheRecoveryAllows) {
   }
   EXPECT_NEAR(choice->expected_replay() / 1.0s, 80, 14);
   choice.reset();
+}
+
+// Real machines have timed 3 s for a slice, on links that carry one in 0.8 s.
+TEST_F(Forms, PlanAReplacedDisksReplayWithinTheLimitThoughTheirOwnCopiesAreSlow) {
+  host.is_sliced = true;
+  policy.longest_wait_for_copies = 2s;
+  begin(5200);
+  while (step < 5000) {
+    after(9s);
+    choice->on_saved(3s);
+    choice->on_link_stored(3s * std::popcount(choice->chosen_slices()));
+  }
+  SKIP_AS_OPEN_BUG(2901, choice->expected_replay(), testing::Gt(policy.longest_recovery));
 }
 
 TEST_F(Forms, StoreAllSlicesOnceInAGivenPeriod) {
