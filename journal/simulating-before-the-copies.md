@@ -56,8 +56,11 @@ The first pacing shrank the chunks until 8 ms of them were under way. It was dro
 | 16 machines, evicted | 407 | 347 |
 
 The new runs' bytes include the spikes of the 2 to 4 s of model time that they simulated ahead. Of the 25 s, 4 went into the restart and the build, 14 into the fetch, and the rest into the last stages, the wait of 2 s and the unsaved steps.
-So going ahead gains about 30 s of the 55, and the shorter way of the copies the rest.
-LONG_RUN
+So going ahead gains about 30 s of the 55, and the shorter way of the copies the rest. The pace of the copies and the limit of 3 MB came after these runs.
+
+One run of eight machines had the target's ratios and default saving: a link carried S in 60 s, and a disk had 4 S. An eviction after about four minutes cost **73 s**, and the recovery ended after 149 s.
+It sent only 469 MB, so its chain was probably not yet full, and an older run would take longer. It had no undisturbed twin. Soon after the recovery, one interval took 23 s, which is not in those figures and was not traced.
+
 **None of this ran on real machines,** and the gain for a long record or for kept steps was not timed.
 
 ## What stands in the way now

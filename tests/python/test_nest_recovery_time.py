@@ -9,16 +9,17 @@ from script_machines import EVICTING, Machines, wait_until
 
 @open_bug(2900, "a script's run stands until its recovery has checked and copied all slices")
 def test_a_script_simulates_while_its_recovery_checks_the_slices(tmp_path):
-    (tmp_path / "sync").symlink_to("slices/step00000@([3-9])")
+    (tmp_path / "sync").symlink_to("slices/step000000[3-9]")
     saving = ("--checkpoint-every", "100", "--weights-every", "8checkpoints")
     with Machines(tmp_path, LONG, 3, *saving, *EVICTING) as machines:
         reached = tmp_path / "sync.reached"
         wait_until(reached.is_symlink)
         (run,) = machines.runs(0)
+        ranks = set(run.status().pids)
         machines.lose(2)
         (tmp_path / "gate").symlink_to("slices/")
         (tmp_path / "gate").replace(tmp_path / "sync")
-        wait_until(lambda: "trying to go on without" in machines.errors(0))
+        wait_until(lambda: ranks.isdisjoint(machines.processes(0)))
         reached.unlink()
         wait_until(reached.is_symlink)
         time.sleep(5)
