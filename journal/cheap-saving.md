@@ -23,7 +23,7 @@ A wrong guess was that background threads explained why a machine took 34 ms to 
 | --- | --- |
 | Fresh slices are written past the page cache, from the room in which they wait. | On real machines, 420 MB took 0.02 s of a core in place of 1.3. |
 | A recovery reads four fresh links ahead, on a task each. | It makes up for the cold cache. A replay took 20.8 s with a warm one, 26.3 s with a cold one, and 21.3 s with this. One run each, on two local machines. |
-| The gathering asks for 64 places in the lists before it writes to any, and workers claim its parts. | In a loop of its own, 13.6 ns a weight fell to 6.2 for the pool's rows, and 4.4 to 3.2 for a block's. In `bench_rank_pause`, five slices took 279 to 360 core-ms in place of 405 to 445, on a busy machine. |
+| The gathering asks for 64 places in the lists before it writes to any, and workers claim its parts. | In a loop of its own, 13.6 ns a weight fell to 6.2 for the pool's rows, and 4.4 to 3.2 for a block's. In `bench_rank_pause`, with the changes below, five slices took 300, 319 and 280 core-ms in place of 341, 372 and 368. Those are medians of three turns on a busy machine. |
 | A link keeps all spikes of the last 10 ms times a neuron's synapses in it. Only sources that have been silent for longer are asked. | Asking had taken as long as the scattering. We did not time the gain alone. At 10 Hz it adds at most 2.5% to a link. |
 | Checksums use AVX2, and the counts of the lists are made by all workers. | The checksums were 4% of the gathering. The second change showed no gain here, where fresh pages are cheap. |
 | The period goes by the brief checkpoint's measured pause, which gets 2% once slices are stored. | The period on those machines grew from 9 s to about 11. |
