@@ -125,6 +125,7 @@ class Round {
     const auto confirms = [&](Rank rank) { return std::ranges::count(suppliers, rank) == 0; };
     const std::set<Rank> owners = sends_ ? supply_.owners() : std::set<Rank>();
     std::vector<Parcel> notices;
+    notices.reserve(owners.size());
     for (const Rank owner : owners) notices.push_back({owner, Bytes(1)});
     std::vector<Parcel> senders = communicator.all_to_all(channel_, std::move(notices));
 
