@@ -31,7 +31,7 @@ The simulation writes nothing while it is ahead, and holds its recorded spikes i
 | --- | --- |
 | The run goes ahead if the checks and copies outlast the replay by 2 s | The table above. |
 | Each lone file goes straight to one of its last two places, which passes it on | It goes over the network twice, where it went up to three times. All links move at once. A tight disk still takes the old way. |
-| One fetch for all links stays up to three links ahead of the replay | A spare gets all items of every link. Only its first link came beside the replay. The others came between the stages, and behind the copies. |
+| One fetch for all links stays up to three links ahead of the replay | A spare gets all items of every link. Only its first link came beside the replay. The others came between the stages, and behind the copies. A tight disk holds only two links, as before: three broke the test of a quota that just fits. |
 | Up to eight suppliers stream straight to the owners, with 3 MB under way | Rounds of 16 MB took the routes of a collective. With one sender and one receiver, each byte then crossed two links in turn. |
 | Copies go at 85% of the speed that a probe of 0.5 s has found | At full speed, each spike frame and each round of the replay waits behind 4 MB. |
 | The record's stripes are read in a task, and kept steps are mended in one | Both grow with a run's age. Damage in a stripe costs one more recovery, which reads them first. |

@@ -4,21 +4,11 @@
 
 #include "checkpoint/epoch/collectives.hpp"
 #include "checkpoint/files/part.hpp"
+#include "checkpoint/recovery/part_transfer.hpp"
 
 namespace spikemux::checkpoint {
 
 namespace {
-
-std::uint64_t bytes_of_files(Disk& disk, std::span<const Path> paths) {
-  std::uint64_t bytes = 0;
-  for (const Path& path : paths) {
-    bytes += damage_if_broken(path, [&] {
-      const std::unique_ptr<File> file = disk.open(path);
-      return file ? file->size() : 0;
-    });
-  }
-  return bytes;
-}
 
 /// Collective. How many of the oldest `fresh` links must go, for each disk to take what a recovery after a
 /// loss or on a new list may bring it.

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <utility>
 
 #include "checkpoint/epoch/collectives.hpp"
+#include "checkpoint/recovery/part_transfer.hpp"
 #include "checkpoint/recovery/rewrite.hpp"
 
 namespace spikemux::checkpoint {
@@ -21,6 +23,19 @@ constexpr std::size_t write_bytes = 256 << 10;
 
 [[noreturn]] void refuse_unsaved(SourceId id) {
   throw UsageError(fmt::format("no item was saved for source {}", id));
+}
+
+/// Collective. The planned room has a third link only to allow for uneven shares. So a disk that `needs`
+/// scratch files may fetch one ahead only if that fits beside all copies that it may still get.
+bool has_room_for_third_link(const Context& context, std::span<const PartSurvey> links, bool needs) {
+  std::vector<std::uint64_t> bytes;
+  bytes.reserve(links.size());
+  for (const PartSurvey& link : links) bytes.push_back(bytes_of_files(context.disk, link.supplied));
+  bytes = all_reduce(context.communicator, Channel::main, bytes, Reduction::sum);
+  const std::uint64_t wanted =
+      (2 * std::reduce(bytes.begin(), bytes.end()) + 4 * std::ranges::max(bytes)) / context.sites.count();
+  const bool fits = !needs || context.disk.free_bytes(context.folder) >= wanted;
+  return all_reduce(context.communicator, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] != 0;
 }
 
 }  // namespace
@@ -188,14 +203,20 @@ ChainItems::ChainItems(const Context& context, Step step, const Chain& chain,
     const bool is_all_in_place = parts.supplied.size() <= most_read_in_place;
     most_moved_.push_back(own - (is_all_in_place ? std::min(own, parts.own_sources) : 0));
   }
+  const auto needs_scratch = [&] {
+    return std::ranges::any_of(
+        most_moved_, [&](std::uint64_t moved) { return moved > context.placement.largest_count() / 2; });
+  };
+  const bool is_own_need = needs_scratch();
   most_moved_ = all_reduce(context.communicator, Channel::main, most_moved_, Reduction::max);
+  if (needs_scratch() && !has_room_for_third_link(context, surveys_, is_own_need)) links_at_once_ = 2;
 }
 
 std::uint64_t ChainItems::room_of(std::size_t nth) const {
   return chain_.links[nth].kind() == StateKind::slices ? most_moved_[nth] : planned_room() / 2;
 }
 
-std::uint64_t ChainItems::planned_room() const { return 3 * context_.placement.largest_count(); }
+std::uint64_t ChainItems::planned_room() const { return links_at_once_ * context_.placement.largest_count(); }
 
 std::size_t ChainItems::end_of_room(std::size_t first, std::size_t least_end, std::uint64_t room) const {
   std::size_t end = first;

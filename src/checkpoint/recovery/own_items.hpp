@@ -69,6 +69,7 @@ class ChainItems {
   std::span<const PartSurvey> surveys_;
   const LinkFiles& links_;
   std::vector<std::uint64_t> most_moved_;  // by link, of any process's sources
+  std::uint64_t links_at_once_ = 3;
   std::shared_ptr<ItemFetch> fetch_;
   bool is_beside_ = false;  // that fetch, of the replay
   std::size_t first_fetched_ = 0;

@@ -136,6 +136,17 @@ void note_transfers(const Context& context, const Path& folder, PartSurvey& part
 
 }  // namespace
 
+std::uint64_t bytes_of_files(Disk& disk, std::span<const Path> paths) {
+  std::uint64_t bytes = 0;
+  for (const Path& path : paths) {
+    bytes += damage_if_broken(path, [&] {
+      const std::unique_ptr<File> file = disk.open(path);
+      return file ? file->size() : 0;
+    });
+  }
+  return bytes;
+}
+
 std::uint64_t supplied_bytes(Disk& disk, const PartSurvey& parts, Rank part) {
   return SuppliedFile(disk, parts, part).size();
 }

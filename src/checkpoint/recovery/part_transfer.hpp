@@ -43,4 +43,7 @@ using Places = std::vector<SiteSet>;
 /// Collective. Removes each part's files from the sites that are among the `former` and not the `kept`.
 void vacate(const Context& context, const Link& link, const Places& former, const Places& kept);
 
+/// A missing one counts as empty.
+std::uint64_t bytes_of_files(Disk& disk, std::span<const Path> paths);
+
 }  // namespace spikemux::checkpoint
