@@ -163,6 +163,7 @@ The column *Replaced by* names the later decision that took an earlier one's pla
 | [cheap-moves](cheap-moves.md) | An engine takes the rows of the blocks that stay, and an early move replays its arrivals from step 0 in place of sending them. | |
 | [cheap-saving](cheap-saving.md) | Where a save's time goes on real machines, and what shortened it. | |
 | [a-faster-replay](a-faster-replay.md) | The replay's limit, what brought it nearer, and what lost. | |
+| [simulating-before-the-copies](simulating-before-the-copies.md) | After a lost disk, a run simulates as soon as its replay has ended, and saves nothing until the copies are back. | |
 | [a-record-of-any-age](a-record-of-any-age.md) | A recovery leaves the record unread, its copies are spread over all disks, and readers decode on all cores. | |
 | [stored-facts](stored-facts.md) | Format 5 stores a run's identity, its origin and the segments of its record, which were inferred before. | |
 | [every-copy-after-a-recovery](every-copy-after-a-recovery.md) | A recovery restores every copy of slices, the record and kept steps. | |

@@ -10,7 +10,7 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 2 | 146 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 1 | 147 |
 | [Disk space](#disk-space) | 4 | 41 |
 | [Earlier releases](#earlier-releases) | 0 | 61 |
 | [Edge files](#edge-files) | 0 | 47 |
@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 3 | 128 |
+| [Starting and failing machines](#starting-and-failing-machines) | 5 | 128 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 10 |
 | [The library](#the-library) | 0 | 47 |
@@ -128,7 +128,6 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## Checkpoints and folders
 
-- [614](614-a-lost-disk-costs-minutes.md) **Open:** at the target's load, a lost disk costs 176 to 228 s, not 120
 - [1262](1262-a-broken-inode-at-the-top-of-a-folder.md) **Open:** a broken inode at the top of a run's folder stops every resume
 - [2](2-unused-learning-type.md) an unused STDP type made brief checkpoints unloadable
 - [3](3-run-removes-the-users-files.md) a run removed the user's files in its folder
@@ -212,6 +211,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [516](516-host-listed-twice.md) a machine that is listed twice holds both copies
 - [558](558-read-error-stores-an-empty-model.md) one read error stored an empty model
 - [560](560-users-json-crashes-status.md) a user's `run.json` in a subfolder slowed or crashed `status`
+- [614](614-a-lost-disk-costs-minutes.md) at the target's load, a lost disk costs 176 to 228 s, not 120
 - [646](646-gathered-folders-are-not-asked-again.md) gathered folders were never asked again
 - [647](647-one-folder-holds-both-copies.md) one flipped bit in a folder's block takes a whole learning run
 - [650](650-done-rename-counts-as-failed.md) a rename that was done but reported failure stopped a command
@@ -1193,6 +1193,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [147](147-starved-rank.md) **Open:** a rank that gets no core names others late, or is named itself
 - [2700](2700-the-start-has-one-leader.md) **Open:** at a start, the first machine's link carries the calls of all
 - [2870](2870-outdated-shares-stay-too-long.md) **Open:** outdated shares stay too long
+- [2900](2900-a-scripts-run-waits-for-its-copies.md) **Open:** a script's run waits for a recovery's copies
+- [2901](2901-the-run-underrates-its-links.md) **Open:** the run underrates its links
 - [8](8-stop-gives-up-a-slow-save.md) a stop gave up a save that was only slow
 - [50](50-report-of-a-stop-outlives-an-eviction.md) a stop's report outlived an eviction
 - [52](52-launcher-of-another-list-is-let-in.md) a launcher of another run or list was let in
