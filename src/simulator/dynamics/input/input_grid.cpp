@@ -2,6 +2,7 @@
 #include "simulator/equations/neuron_equations.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <bit>
