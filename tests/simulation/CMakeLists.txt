@@ -46,6 +46,9 @@ add_test(NAME simulation.KeepsThemWithChanges COMMAND fault_simulation --first 1
 add_test(NAME simulation.MendsKeptSteps COMMAND fault_simulation --first 50000000 --count ${adoptions})
 add_test(NAME simulation.MendsKeptStepsWithSlices COMMAND fault_simulation --first 1050000000 --count ${adoptions})
 add_test(NAME simulation.KeepsThemAheadOfRecoveries COMMAND fault_simulation --first 1060000000 --count ${adoptions})
+add_test(NAME simulation.KeepsThemAheadWithLongRecords COMMAND fault_simulation --first 260000000 --count ${fewer})
+add_test(NAME simulation.KeepsThemAheadWithLongRecordsAndSlices COMMAND fault_simulation --first 1760000000 --count ${fewer})
+add_test(NAME simulation.KeepsThemAheadInLiveMoves COMMAND fault_simulation --first 1135000000 --count ${adoptions})
 math(EXPR large "${seeds} / 30")
 add_test(NAME simulation.KeepsThemAheadOfAdoptions COMMAND fault_simulation --first 1510000000 --count ${large})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
@@ -57,4 +60,6 @@ set_tests_properties(simulation.KeepsThePromises simulation.KeepsThemWithSlices 
                      simulation.KeepsThemWithLongRecords simulation.KeepsThemWithLongRecordsAndSlices
                      simulation.MendsKeptSteps simulation.MendsKeptStepsWithSlices
                      simulation.KeepsThemAheadOfRecoveries simulation.KeepsThemAheadOfAdoptions
+                     simulation.KeepsThemAheadWithLongRecords simulation.KeepsThemAheadWithLongRecordsAndSlices
+                     simulation.KeepsThemAheadInLiveMoves
                      PROPERTIES LABELS simulation TIMEOUT 900 COST 200)
