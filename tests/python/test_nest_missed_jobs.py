@@ -146,6 +146,14 @@ def test_new_disks_and_another_first_machine_take_the_recorders_files(tmp_path):
         assert job_on(order, WRITING, tmp_path) == [SERVED] * 2 and written_in(tmp_path) == written
 
 
+def test_a_new_first_disk_of_three_takes_the_recorders_files_in_a_relative_folder(tmp_path):
+    text = WRITING.replace('os.path.abspath("..")', '".."')
+    assert job_on(ALL, text, tmp_path) == [SERVED] * 3
+    assert len(written := written_in(tmp_path)) == 2
+    shutil.rmtree(tmp_path / "machine-0/kept")
+    assert job_on(ALL, text, tmp_path) == [SERVED] * 3 and written_in(tmp_path) == written
+
+
 @pytest.mark.parametrize("is_foreign", [True, False], ids=["foreign", "without its runs"])
 def test_no_machine_vouches_for_another_file(is_foreign, tmp_path):
     if is_foreign:

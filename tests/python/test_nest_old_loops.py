@@ -52,6 +52,7 @@ def test_an_old_loops_restarted_rank_moves_no_more_but_for_one_check_of_each_log
     early, late = bytes_moved_after(kill_first_rank, (25, 254), tmp_path, reads)  # Halfway between two saves.
     read, written, logs = late - early
     assert read + written - logs < 0.2 * sum(early[:2])
+    assert written < 0.2 * sum(early[:2])
 
 
 @open_bug(2930, "a restarted rank checks all changes and answers since step 0")

@@ -129,6 +129,7 @@ def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab,
     ) as reached:
         runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
         reached()
+        assert gets_beyond(runs[0], 1500, 5)
         assert gets_beyond(runs[0], 2500, 60)
         # The recovery has not ended, and so the saves of the steps 1800 to 2400 are left out.
         assert "simulating ahead from step 1500" in runs[0].log
