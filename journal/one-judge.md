@@ -81,5 +81,6 @@ Blocks that do not divide evenly among the workers were a suspect. In `rehearse`
 - **A rank that is stopped while it waits** holds all up, whatever its share: it must still wake, relay and gather its workers. Fewer workers for a small share, and routes around such a machine, were not tried.
 - **A machine that becomes slow later** waits 80 s if its weights take long to send, and then for the sending. To send early, and to confirm the move only at its stop, would hide the one behind the other. It was not built.
 - **One machine leaves a core later than before:** after about 15 s, where it took 6. After its first move, and if its build takes seconds, it waits for 80.
+- **A dear move comes minutes later than in 0.11.0:** [2960](bugs/2960-the-judge-reacts-late.md) has the times.
 - **A slow machine that changes can still cost over 5%,** on few machines or in a short run: see [2870](bugs/2870-outdated-shares-stay-too-long.md).
 - **The budget counts a fault that strikes a move's pause,** so the next move then waits 20 times as long as that took.

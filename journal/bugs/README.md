@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 5 | 128 |
+| [Starting and failing machines](#starting-and-failing-machines) | 7 | 128 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 10 |
 | [The library](#the-library) | 0 | 47 |
@@ -1195,6 +1195,8 @@ Older files say *host* both for a machine and for an application of the library.
 - [2870](2870-outdated-shares-stay-too-long.md) **Open:** outdated shares stay too long
 - [2900](2900-a-scripts-run-waits-for-its-copies.md) **Open:** a script's run waits for a recovery's copies
 - [2901](2901-the-run-underrates-its-links.md) **Open:** the run underrates its links
+- [2960](2960-the-judge-reacts-late.md) **Open:** the judge reacts late
+- [2961](2961-a-core-is-left-for-short-bursts.md) **Open:** a core is left for short bursts of load
 - [8](8-stop-gives-up-a-slow-save.md) a stop gave up a save that was only slow
 - [50](50-report-of-a-stop-outlives-an-eviction.md) a stop's report outlived an eviction
 - [52](52-launcher-of-another-list-is-let-in.md) a launcher of another run or list was let in

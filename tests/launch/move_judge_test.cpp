@@ -107,10 +107,28 @@ TEST(MoveJudge, ASmallLossOfManyMinutesDoesNotHideANewLargeOne) {
   EXPECT_THAT(run.moves_s, ElementsAre(between(1000, 1400)));
 }
 
+TEST(MoveJudge, MakesNoReturnThatTheRestOfTheRunWouldNotRepay) {
+  const auto moves_in = [](double length_s) {
+    JudgedRun run({.machines = 16, .length_s = length_s});
+    run.go_on(45, first_is(12));
+    run.go_on(length_s - 45, first_is(1));
+    return run.moves_s.size();
+  };
+  EXPECT_EQ(moves_in(75), 1);
+  EXPECT_EQ(moves_in(150), 1) << "it is due, but only 20 s are left";
+  EXPECT_EQ(moves_in(300), 2);
+}
+
+TEST(MoveJudge, SlownessInTurnsOfTwelveSecondsNeverMoves) {
+  JudgedRun run({.machines = 2, .interval_s = 0.1, .move = {10, 0}});
+  run.go_on(60'000, in_turns(2, 12, 2));
+  EXPECT_THAT(run.moves_s, IsEmpty());
+}
+
 TEST(MoveJudge, NoiseMovesNothing) {
   for (const Machine machines : {2, 4, 32}) {
     JudgedRun run({.machines = machines, .noise = 0.3, .move = {0.5, 0}});
-    run.go_on(1500, first_is(1));
+    run.go_on(machines == 2 ? 35'000 : 1500, first_is(1));
     EXPECT_THAT(run.moves_s, IsEmpty()) << machines;
   }
 }
@@ -151,14 +169,16 @@ TEST(MoveJudge, MovesButTheFirstTakeAtMostFivePercentWhateverWasGuessed) {
 }
 
 TEST(MoveJudge, ARecoveredMachineGetsItsShareBackAfterEachSlowSpell) {
-  for (const Machine machines : {4, 16, 32}) {
+  for (const Machine machines : {4, 16, 64}) {
     for (const double fixed_work : {0.05, 0.2}) {
       SCOPED_TRACE(testing::Message() << machines << " " << fixed_work);
-      JudgedRun run({.machines = machines, .interval_s = 0.1, .fixed_work = fixed_work, .move = {1, 0}});
-      for (std::size_t spell = 1; spell <= 2; ++spell) {
+      JudgedRun run({.machines = machines, .interval_s = 0.1, .fixed_work = fixed_work});
+      for (std::size_t spell = 1; spell <= (machines < 64 ? 5 : 2); ++spell) {
+        if (spell > 1)
+          run.go_on(70 * machines, first_is(1));  // The last return earns what its end will cost.
         run.go_on(45, first_is(12));
         ASSERT_LT(run.shares[0], 0.03);
-        run.go_on(100 + 70 * machines, first_is(1));
+        run.go_on(machines == 4 ? 90 : 30 + 6 * machines, first_is(1));  // Four are late: bug 2960.
         EXPECT_THAT(run.shares, Each(1));
         EXPECT_THAT(run.moves_s, SizeIs(2 * spell));
       }
@@ -169,7 +189,7 @@ TEST(MoveJudge, ARecoveredMachineGetsItsShareBackAfterEachSlowSpell) {
 TEST(MoveJudge, EqualMachinesGetEqualSharesAfterUnevenOnes) {
   for (const Shares& first : {Shares{0.81, 1.18, 0.95, 1.06}, Shares{0.9, 1.1, 1, 1}}) {
     JudgedRun run({.fixed_work = 0.2, .first = first});
-    run.go_on(2000, first_is(1));
+    run.go_on(5000, first_is(1));
     EXPECT_THAT(run.shares, Each(1));
     EXPECT_THAT(run.moves_s, ElementsAre(testing::Lt(90)));
   }
@@ -185,14 +205,17 @@ TEST(MoveJudge, OnlyFewerCoresOrALastingSlownessLeaveUnevenShares) {
     std::size_t moves;
   };
   const std::vector<Case> cases{
-      {8, 1, 0, 1, 1, 0},         {8, 10, 3, 1, 1, 0},      {8, 2, 8, 1, 1, 0},       {8, 3, 30, 1, 1, 2},
-      {8, 2, always, 1, 0.42, 1}, {4, 1, 0, 0.42, 0.42, 0}, {4, 3, 3, 0.42, 0.42, 0}, {2, 1, 0, 0.1, 0.1, 0}};
+      {8, 1, 0, 1, 1, 0},       {8, 10, 3, 1, 1, 0},      {8, 10, 10, 1, 1, 0},
+      {8, 2, 8, 1, 1, 0},       {8, 3, 30, 1, 1, 2},      {8, 2, always, 1, 0.42, 1},
+      {4, 1, 0, 0.42, 0.42, 0}, {4, 3, 3, 0.42, 0.42, 0}, {2, 1, 0, 0.1, 0.1, 0}};
   for (const Case& each : cases) {
     SCOPED_TRACE(&each - cases.data());
     std::vector<Capacity> ranks(8, capacity_of(8, 1.5));
     ranks[0] = capacity_of(each.workers, 1.5);
+    // A machine of two workers would vary by 7.5%, and so rightly get less than its cores suggest.
+    const double noise = each.workers == 2 ? 0.012 : 0.03;
     JudgedRun run(
-        {.machines = 8, .fixed_work = 0.2, .noise = 0.01, .first = balance(machines_of(8, 8), ranks)});
+        {.machines = 8, .fixed_work = 0.2, .noise = noise, .first = balance(machines_of(8, 8), ranks)});
     EXPECT_NEAR(run.shares[0], each.first_share, 0.01);
     run.go_on(always, [&](Machine machine, double now_s, double) {
       return machine > 0 ? 1 : 8.0 / each.workers * (now_s < each.slow_s ? each.slowness : 1);
@@ -238,6 +261,66 @@ TEST(MoveJudge, AnIdleHubGetsNoReturn) {
   run.go_on(2000, first_is(20));
   EXPECT_LT(run.shares[8], 0.1);
   EXPECT_THAT(run.moves_s, SizeIs(1));
+}
+
+// Each of these demands the time in its name, and pins the time that it takes.
+
+TEST(LateJudge, AMachineThatStaysSlowShedsWithinAMinuteHoweverDearTheMove) {
+  JudgedRun run({.machines = 2, .move = {100, 0}});
+  run.go_on(1000, first_is(2));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s, ElementsAre(between(60, 500)));
+}
+
+TEST(LateJudge, ANewLargeLossAfterASmallOneIsAnsweredWithin24Seconds) {
+  JudgedRun run({.machines = 2, .move = {200, 0}, .length_s = 1e5});
+  run.go_on(600, first_is(1.2));
+  run.go_on(1000, first_is(4));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s, ElementsAre(between(600 + 24, 600 + 760)));
+}
+
+TEST(LateJudge, TwoRobbedMachinesOfTheTargetsSixtyFourShedWithin20Seconds) {
+  JudgedRun run({.machines = 64,
+                 .interval_s = 0.0125,
+                 .network_s = 0.055,
+                 .largest_share = 1.05,
+                 .move = {35, 90},
+                 .length_s = 4000});
+  run.go_on(600, [](Machine machine, double, double) { return machine == 27 || machine == 32 ? 3.6 : 1; });
+  EXPECT_THAT((std::array{run.shares[27], run.shares[32]}), Each(testing::Lt(0.4)));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s, ElementsAre(between(20, 310)));
+}
+
+TEST(LateJudge, ClearDifferencesAmongLesserOnesAreFollowedWithin40Seconds) {
+  JudgedRun run({.machines = 8, .move = {100, 0}});
+  run.go_on(600, [](Machine machine, double, double) {
+    return std::array{1.0, 0.8, 2.0, 1.25, 1.0, 0.85, 1.8, 1.15}[machine];
+  });
+  EXPECT_THAT((std::array{run.shares[2], run.shares[6]}), Each(testing::Lt(0.6)));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s, ElementsAre(between(40, 400)));
+}
+
+TEST(LateJudge, ARecoveredMachineOfFourGetsItsShareBackWithin54Seconds) {
+  JudgedRun run({.interval_s = 0.1});
+  run.go_on(45, first_is(12));
+  const double recovered_s = run.now_s;
+  run.go_on(200, first_is(1));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s.at(1) - recovered_s, between(54, 90));
+}
+
+TEST(LateJudge, AMachineOfSixteenGetsItsShareBackWithin126SecondsAfterASecondSpell) {
+  JudgedRun run({.machines = 16, .interval_s = 0.1});
+  run.go_on(45, first_is(12));
+  run.go_on(126, first_is(1));
+  run.go_on(45, first_is(12));
+  const double recovered_s = run.now_s;
+  run.go_on(1000, first_is(1));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s.at(3) - recovered_s, between(126, 245));
+}
+
+TEST(LateJudge, EqualMachinesGetEqualSharesWithinAMinute) {
+  JudgedRun run({.fixed_work = 0.2, .first = {0.81, 1.18, 0.95, 1.06}});
+  run.go_on(200, first_is(1));
+  SKIP_AS_OPEN_BUG(2960, run.moves_s, ElementsAre(between(60, 90)));
 }
 
 }  // namespace

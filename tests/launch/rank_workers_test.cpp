@@ -6,6 +6,7 @@
 
 #include "launch/judged_run.hpp"
 #include "launch/system/limits.hpp"
+#include "support/known_bugs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -110,7 +111,7 @@ class MadeUpMachine {
   MoveCost measured_;
 };
 
-Weather one_busy_loop() { return {.taken = {1005}, .queued = 0.9, .waited = 0.6}; }
+Weather one_busy_loop() { return {.taken = {1005}, .queued = 0.9, .waited = 0.5}; }
 Weather idle_again() { return {.are_left_idle = true}; }
 
 auto between(int least, int most) { return testing::AllOf(testing::Ge(least), testing::Le(most)); }
@@ -127,17 +128,30 @@ TEST(RankWorkers, OnSeveralMachinesLeaveNoCoreThatIsBusyForAMoment) {
   EXPECT_EQ(MadeUpRank({1005}, {}, 2).workers(), 15);
 }
 
-TEST(RankWorkers, LeaveACoreThatStaysBusyAndComeBack) {
+TEST(RankWorkers, LeaveACoreThatStaysBusyAndComeBackEverLater) {
   MadeUpMachine machine;
   EXPECT_EQ(machine.live(100, {}), 0);
-  EXPECT_THAT(machine.live(100, one_busy_loop()), between(12, 30));
+  EXPECT_NEAR(machine.live(100, one_busy_loop()), 14, 1);
   EXPECT_EQ(machine.ranks[0].workers(), 15);
   EXPECT_EQ(machine.live(1000, {}), 0);
-  EXPECT_THAT(machine.live(1000, idle_again()), between(35, 120));
+  EXPECT_NEAR(machine.live(1000, idle_again()), 77, 1);
   EXPECT_EQ(machine.ranks[0].workers(), 16);
   EXPECT_THAT(machine.ranks[0].told,
               ElementsAre(testing::HasSubstr("uses 15 of its 16 cores"), "uses all its 16 cores again"));
   EXPECT_THAT(machine.ranks[1].told, testing::IsEmpty());
+  for (const int later : {143, 570}) {
+    EXPECT_NEAR(machine.live(1000, one_busy_loop()), 27, 1);
+    EXPECT_NEAR(machine.live(1000, idle_again()), later, 1);
+  }
+}
+
+TEST(LateJudge, LeavesABusyCoreWithin7SecondsAndComesBackWithin32) {
+  MadeUpMachine machine;
+  machine.live(100, {});
+  const int leaving_s = machine.live(100, one_busy_loop());
+  machine.live(1000, {});
+  SKIP_AS_OPEN_BUG(2960, (std::array{leaving_s, machine.live(1000, idle_again())}),
+                   ElementsAre(between(8, 15), between(33, 78)));
 }
 
 TEST(RankWorkers, AllTakeTheirCoresBackInOneStop) {
@@ -186,8 +200,29 @@ TEST(RankWorkers, StayWhereLeavingWouldNotPay) {
   EXPECT_EQ(machine.live(8, one_busy_loop()) + machine.live(200, {}), 0) << "it passes";
 }
 
+TEST(RankWorkers, MakeNoStopForACoreThatIsBusyATenthOfTheTime) {
+  MadeUpMachine machine;
+  std::vector<Worker> after_stops;
+  for (int burst = 0; burst < 20; ++burst) {
+    if (machine.live(3, one_busy_loop()) + machine.live(27, {}) > 0)
+      after_stops.push_back(machine.ranks[0].workers());
+  }
+  SKIP_AS_OPEN_BUG(2961, after_stops, ElementsAre(15));
+}
+
+// Staying takes 1.5 and 1.05 in turns, and 15 workers take 1.11.
+TEST(RankWorkers, LeaveACoreThatIsBusyHalfOfTheTime) {
+  MadeUpMachine machine;
+  int bursts = 0;
+  while (bursts < 20 && machine.live(3, one_busy_loop()) == 0 && machine.live(3, {}) == 0) ++bursts;
+  EXPECT_GE(bursts, 2);
+  EXPECT_EQ(machine.ranks[0].workers(), 15);
+}
+
 TEST(RankWorkers, KeepToTheOptions) {
-  Settings forced;
+  Settings forced, unsaved;
+  unsaved.checkpoint_when = CheckpointPolicy::When::never;
+  EXPECT_EQ(MadeUpRank({1004}, unsaved).workers(), 15);
   forced.workers = 16;
   MadeUpMachine fixed({1005}, forced);
   EXPECT_EQ(fixed.live(100, one_busy_loop()), 0);

@@ -40,7 +40,7 @@ TEST(Shares, NoiseAndUnevenRanksOfOneMachineChangeNothing) {
 
 TEST(Shares, AboutEqualMachinesGetEqualOnesBesideASlowOne) {
   const Shares shares =
-      balance(machines_of(4, 4), std::vector<Capacity>{{0.96, 2}, {1.04, 2}, {2, 2}, {1, 2}});
+      balance(machines_of(4, 4), std::vector<Capacity>{{0.9501, 2}, {1.0499, 2}, {2, 2}, {1, 2}});
   EXPECT_THAT(shares, testing::ElementsAre(shares[3], shares[3], testing::Lt(0.5), testing::Gt(1)));
 }
 
