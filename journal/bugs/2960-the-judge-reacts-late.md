@@ -22,6 +22,8 @@ These are the seconds until the decision, on made-up machines:
 The old judge took one figure for a period, and the new one takes samples of intervals, so their made-up machines are not quite the same. In the second row, a slowness of 1.33 became 2.67 then, and 1.2 becomes 4 now.
 For returns and uneven shares, an old period counts as a second. The old times of cores are those that its test pinned.
 
+Four tests of real processes now stop their slow rank for 98% of the time, and take 21 to 25 s each. With their former, milder loads they still passed, but took 51 to 172 s, in one run on a crowded computer.
+
 **Cause.** It is the design. A difference must have lasted for so long that a move would have repaid itself, and a stretch of under 80 s counts for little.
 0.11.0 also had a quick rule, which moved for a clear difference whatever that cost. It went with the mend of [2639](2639-passing-load-moves-neurons.md).
 A return that is soon undone has not earned its cost, so the next one waits longer.
