@@ -10,8 +10,9 @@ namespace {
 
 constexpr const char* digest_key = "weights_digest";
 
-/// Empty if it is missing, damaged or of a later format.
-launch::Report report_from(const std::optional<std::string>& text) try {
+/// Empty if it is missing, cannot be read, is damaged or is of a later format. No run needs it to go on.
+launch::Report report_in(const Path& file) try {
+  const std::optional<std::string> text = read_file(file);
   return text ? launch::parse_checked(*text, 1) : launch::Report::object();
 } catch (const Error&) {
   return launch::Report::object();
@@ -27,15 +28,15 @@ bool is_only_place_of_digest(const launch::Report& report) {
 }  // namespace
 
 void keep_earlier_report(const Path& folder, launch::EarlierFiles& changed) {
-  const std::optional<std::string> text = read_file(launch::report_file(folder));
-  if (!is_only_place_of_digest(report_from(text))) return;
+  const launch::Report report = report_in(launch::report_file(folder));
+  if (!is_only_place_of_digest(report)) return;
   changed.keep(folder / launch::earlier_report_name);
-  launch::replace_file(folder / launch::earlier_report_name, text.value());
+  launch::replace_file(folder / launch::earlier_report_name, launch::checked_text(report));
 }
 
 void add_earlier_weights_digest(const Path& folder, launch::Report& report) {
   if (report.contains(digest_key) || !report.contains("saving")) return;
-  const launch::Report kept = report_from(read_file(folder / launch::earlier_report_name));
+  const launch::Report kept = report_in(folder / launch::earlier_report_name);
   const auto agrees = [&](const char* key) { return kept.contains(key) && kept.at(key) == report.at(key); };
   if (agrees("last_step") && agrees("record_digest")) report[digest_key] = kept.at(digest_key);
 }

@@ -130,4 +130,10 @@ std::optional<Ending> read_ending(const Path& folder) try {
   return {};
 }
 
+Step reported_step_in(const Path& folder) try {
+  return read_ending(folder).value_or(Ending()).last_step;
+} catch (const DiskError&) {
+  return 0;
+}
+
 }  // namespace spikemux::launch

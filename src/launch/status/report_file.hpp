@@ -45,5 +45,7 @@ struct Ending {
 Ending ending_of(const Report& report);
 /// Empty if there is no readable report, or if run.json or the mark shows that it is of an earlier command.
 std::optional<Ending> read_ending(const Path& folder);
+/// The last step of that ending. 0 without one, and if the report cannot be read.
+Step reported_step_in(const Path& folder);
 
 }  // namespace spikemux::launch

@@ -414,8 +414,8 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere, Step logged) {
   }
   if (speaks()) mention_earlier_results(job_.folder, agreed);
   job_.manifest = agreed;
-  if (const auto ending = job_.settings.stop_above_hz ? read_ending(job_.folder) : std::nullopt)
-    job_.reported_step = ending->last_step;
+  if (job_.settings.stop_above_hz)
+    job_.reported_step = std::max(job_.reported_step, reported_step_in(job_.folder));
   if (is_too_short) {
     // A killed script's run goes to where that wanted it. The log may yet lose its end, so run.json gets this
     // duration only from the ranks, once they have secured every copy.
