@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 7 | 128 |
+| [Starting and failing machines](#starting-and-failing-machines) | 7 | 129 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 0 | 10 |
 | [The library](#the-library) | 0 | 47 |
@@ -1325,6 +1325,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2703](2703-a-slow-network-bars-evictions.md) a slow network bars evictions
 - [2704](2704-a-slow-network-names-healthy-ranks.md) a slow network names healthy ranks in place of a dead one
 - [2760](2760-a-short-pause-can-still-delay-the-naming.md) a short pause of all can still put the naming off beyond 2 s
+- [2864](2864-a-disk-hangs-ahead-of-a-recovery.md) a disk that hung while the run was ahead of its recovery was never noticed
 
 ## The Python package
 

@@ -36,7 +36,7 @@ enum Vote : std::uint32_t {
   vote_may_end = 32,     // the run has ended here before, without warning
   vote_overdue = 64,     // wait for the save that is under way
   vote_copying = 128,    // a veto, so that all end the recovery together
-  vote_no_memory = 256,  // for more of the record, while nothing may be written
+  vote_far_ahead = 256,  // of a recovery, in memory for the record or in time
 };
 
 /// What every tally has.
@@ -106,17 +106,18 @@ IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule
 
 void IntervalLoop::go_ahead(const std::function<bool()>& has_copied) {
   const auto keeps_next = [&] { return is_kept_step(options_, next_interval().last); };
+  const TimePoint deadline = scheduler_.now() + Cadence::longest;
   while (!has_stopped_ && step_ < last_step() && !keeps_next()) {
     Ballot ballot = cast_ballot();
     ballot.any |= vote_not_yet | (has_copied() ? 0U : vote_copying) |
-                  (held_bytes_ < most_held_bytes ? 0U : vote_no_memory);
+                  (held_bytes_ < most_held_bytes && scheduler_.now() < deadline ? 0U : vote_far_ahead);
     const Ballot tally = simulate_interval(ballot);
     has_stopped_ = is_last(tally);
     if ((tally.any & vote_spill) != 0) {
       const SaveJob& job = held_cuts_.emplace_back(cut_record());
       held_bytes_ += job.samples.bytes + job.spikes.size() * sizeof(Spike);
     }
-    if ((tally.any & (vote_copying | vote_no_memory)) != vote_copying) return;
+    if ((tally.any & (vote_copying | vote_far_ahead)) != vote_copying) return;
   }
 }
 

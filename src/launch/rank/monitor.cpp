@@ -168,7 +168,8 @@ void Monitor::leave_for(const std::exception& error) {
 // A slow disk is nothing to tell of while the simulation goes on beside it.
 void Monitor::look_at_disk() {
   const TimePoint now = Clock::now();
-  if (const std::uint64_t seen = notes_.intervals; seen != std::exchange(intervals_seen_, seen))
+  // Intervals ahead of a recovery wait for no save, and so tell nothing of the disk.
+  if (const std::uint64_t seen = notes_.intervals; seen != std::exchange(intervals_seen_, seen) && !is_ahead_)
     advanced_at_ = now;
   const DiskWatch::Wait wait = disk_watch_.longest_wait();
   const Duration awake = std::min<Duration>(now - std::exchange(looked_at_disk_, now), 1s);

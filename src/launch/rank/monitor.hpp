@@ -124,13 +124,13 @@ class Monitor final : public RunObserver {
   bool has_told_of_datagrams_ = false;
   bool has_told_of_stop_ = false;
 
-  bool is_ahead_ = false;
   Histogram interval_times_;
   TimePoint interval_began_;
   bool moving_ = false;
 
   std::atomic<bool> building_{false};
   std::atomic<bool> started_{false};
+  std::atomic<bool> is_ahead_{false};
   std::atomic<bool> has_run_away_{false};
   std::atomic<Step> first_step_{max_step};  // of the latest start
   std::atomic<Epoch> simulates_in_{0};

@@ -140,6 +140,20 @@ def test_a_lost_disk_costs_no_wait_for_its_copy_of_another_machines_weights(lab,
     runs[0].when(lambda status: status["last_saved_step"] > 2500, "a save")
 
 
+@needs_gates
+def test_a_disk_that_hangs_ahead_of_a_recovery_ends_the_run(lab, monkeypatch):
+    cluster = Cluster(lab, 3).run_until(150, "--checkpoint-every", 30, "--weights-every", "8checkpoints")
+    shutil.rmtree(lab.path / cluster.folders[2])
+    with Gates(lab, monkeypatch).closed(
+        "sync", f"/{cluster.folders[2]}/checkpoints/slices/*/copy"
+    ) as reached:
+        runs = [cluster.resume(each, *ENDLESS, "--progress-timeout", 8) for each in cluster.all]
+        reached()
+        runs[0].when_logged("simulating ahead from step 1500")
+        runs[2].when_logged("giving up")
+    assert [run.end() for run in runs] == [3] * 3 and "the disk hangs" in runs[0].log
+
+
 MANY_SAMPLES = """
 simulation.duration_ms = 1200
 population = [{ name = "E", size = 1000, model = "iaf_psc_exp", params.I_e = "uniform(300, 500)" }]
