@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from known_bugs import demand, open_bug
 
 SHEET = """
@@ -29,7 +30,6 @@ mask = { circular = { radius = 0.2 } }
 [[projection]]
 source = "P"
 target = "E"
-rule = "pairwise_bernoulli"
 mask = { circular = { radius = 0.8 } }
 synapse_type = "s"
 """
@@ -59,8 +59,11 @@ synapse_type = "l"
 """
 
 
-def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab):
-    (lab.path / "m.toml").write_text(SHEET)
+@pytest.mark.parametrize(
+    "rule", ['"pairwise_bernoulli"', '"fixed_outdegree"\noutdegree = 800'], ids=["p", "out"]
+)
+def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab, rule):
+    (lab.path / "m.toml").write_text(f"{SHEET}rule = {rule}")
     options = ("--processes", 8, "--threads", 1, "--weights-every", "checkpoint")
     plan = json.loads(lab.call("plan", "m.toml", "--json", *options).stdout)
     lab.call("run", "m.toml", "--out", "run", *options)

@@ -89,6 +89,24 @@ void estimate_synapses(const Projection& projection, ProjectionSpace& space) {
   space.crowding = find_crowding(projection, *space.search, sample);
 }
 
+/// Where sources seek a fixed number of targets: lets some of them seek a few.
+Crowding find_crowding_of_sought(const Projection& projection, Search search) try {
+  constexpr std::uint32_t picks = 1024;
+  const std::uint64_t all = source_count(projection), sampled = std::min<std::uint64_t>(picks, all);
+  if (all * search.degree <= picks) return {};
+  Crowding crowding = {static_cast<double>(all * search.degree), {}};
+  search.degree = static_cast<std::uint32_t>(picks / sampled);
+  const auto finder = make_partner_finder(projection, search, {});
+  for (std::uint32_t i = 0; i < sampled; ++i) {
+    const std::uint64_t first = i * all / sampled, size = (i + 1) * all / sampled - first;
+    finder->look_around(nth_source(projection, first + mix(i + 1) % size));
+    std::ranges::copy(finder->find(), std::back_inserter(crowding.targets));
+  }
+  return crowding;
+} catch (const InputError&) {  // As in find_crowding.
+  return {};
+}
+
 }  // namespace
 
 // As in NEST, the rule decides whose edges count, and around whom the mask is laid.
@@ -156,6 +174,7 @@ std::shared_ptr<const ProjectionSpace> SpaceReader::finish(const Projection& pro
       (kernel != nullptr && (task_.kernel == Kernel::relative_chance || reads_positions(*kernel)))) {
     const Search& search = space_.search.emplace(prepare_search(projection));
     if (search.kernel != Kernel::relative_chance) estimate_synapses(projection, space_);
+    if (search.sources_seek) space_.crowding = find_crowding_of_sought(projection, search);
   } else if (space_.geometry.axes() == 0) {
     return nullptr;
   }
