@@ -11,7 +11,7 @@ Older files say *host* both for a machine and for an application of the library.
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
 | [Checkpoints and folders](#checkpoints-and-folders) | 1 | 147 |
-| [Disk space](#disk-space) | 4 | 41 |
+| [Disk space](#disk-space) | 5 | 42 |
 | [Earlier releases](#earlier-releases) | 0 | 61 |
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 1 | 28 |
@@ -22,7 +22,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
 | [Starting and failing machines](#starting-and-failing-machines) | 7 | 129 |
 | [The Python package](#the-python-package) | 0 | 22 |
-| [The command line](#the-command-line) | 0 | 10 |
+| [The command line](#the-command-line) | 1 | 10 |
 | [The library](#the-library) | 0 | 47 |
 
 ## Branches
@@ -283,6 +283,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
 - [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
 - [2845](2845-a-volley-before-each-save.md) **Open:** a volley just before each save outgrows the plan
+- [2972](2972-a-denser-region-outgrows-the-plan.md) **Open:** an input that is only denser in one region outgrows the plan
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
 - [267](267-three-bases.md) a run needed room for three bases
@@ -324,6 +325,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2844](2844-a-focal-input-outgrows-the-plan.md) a focal input on a sheet outgrows the plan
 - [2846](2846-an-earlier-releases-weights-digest-is-lost.md) a repeated command erases an earlier release's `weights_digest`
 - [2862](2862-many-areas-are-never-balanced.md) a model of many areas is never balanced
+- [2970](2970-a-focal-outdegree-outgrows-the-plan.md) a focal `fixed_outdegree` outgrows the plan
 
 ## Earlier releases
 
@@ -1354,6 +1356,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 ## The command line
 
+- [2971](2971-a-runaway-at-a-runs-end.md) **Open:** a runaway in a run's last half second is never named
 - [163](163-set-with-equals-in-a-name.md) `--set` could not name a section with `=` in its name
 - [184](184-paths-that-are-not-utf8.md) a path that is not UTF-8 was stored wrongly
 - [590](590-printed-command-drops-options.md) the printed command dropped a new `--duration`

@@ -30,7 +30,6 @@ mask = { circular = { radius = 0.2 } }
 [[projection]]
 source = "P"
 target = "E"
-mask = { circular = { radius = 0.8 } }
 synapse_type = "s"
 """
 VOLLEYS = """
@@ -59,16 +58,28 @@ synapse_type = "l"
 """
 
 
-@pytest.mark.parametrize(
-    "rule", ['"pairwise_bernoulli"', '"fixed_outdegree"\noutdegree = 800'], ids=["p", "out"]
-)
-def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab, rule):
-    (lab.path / "m.toml").write_text(f"{SHEET}rule = {rule}")
+def largest_over_planned_checkpoint(lab, rule):
+    (lab.path / "m.toml").write_text(SHEET + rule)
     options = ("--processes", 8, "--threads", 1, "--weights-every", "checkpoint")
     plan = json.loads(lab.call("plan", "m.toml", "--json", *options).stdout)
     lab.call("run", "m.toml", "--out", "run", *options)
     largest = max(file.stat().st_size for file in lab.path.glob("run/checkpoints/step*/*.state"))
-    assert 0.75 < largest / plan["checkpoint_bytes"] < 1.1
+    return largest / plan["checkpoint_bytes"]
+
+
+@pytest.mark.parametrize(
+    "rule", ['"pairwise_bernoulli"', '"fixed_outdegree"\noutdegree = 800'], ids=["p", "out"]
+)
+def test_the_plan_holds_the_checkpoint_of_the_patch_that_an_input_reaches(lab, rule):
+    mask = "mask = { circular = { radius = 0.8 } }"
+    assert 0.75 < largest_over_planned_checkpoint(lab, f"{mask}\nrule = {rule}") < 1.1
+
+
+@open_bug(2972, "plan takes a moderately uneven input to be even")
+def test_the_plan_holds_the_checkpoint_of_a_denser_patch(lab):
+    kernel = 'p = "0.015 + 0.035 * exp(-distance**2 / (2 * 1.8**2))"'
+    ratio = largest_over_planned_checkpoint(lab, f'{kernel}\nrule = "pairwise_bernoulli"')
+    demand(ratio < 1.1, ratio)
 
 
 @open_bug(2845, "plan takes the firing before a save to be steady")

@@ -5,6 +5,7 @@ import json
 import signal
 
 import pytest
+from known_bugs import demand, open_bug
 from lab import ENDLESS, send, until
 
 # Every synapse is in the sample. The pairings drive one projection to Wmax and another to 0.
@@ -117,6 +118,14 @@ def test_a_runaway_is_named_after_a_kill_in_its_stop(lab, processes, saving):
     assert "beyond --stop-above" in done.stderr and lab.report()["runaway"] == runaway
     lab.call("resume", "run")  # The user has been told now.
     lab.check(model="run/model/model.toml")
+
+
+@open_bug(2971, "a finished run's report counts as having told of its last reading")
+def test_a_runaway_at_a_runs_end_is_named(lab):
+    first = lab.call("run", "model.toml", "--out", "run", *BURST[:-1], 1000)
+    extended = lab.start("resume", "run", "--duration", 1400)
+    assert extended.end() in (0, 3)
+    demand("beyond --stop-above" in first.stderr + extended.log, extended.log)
 
 
 def test_a_branch_does_not_stop_for_its_origins_runaway(lab):
