@@ -88,3 +88,5 @@ These were counted through, and not built:
 - The merging takes more than the arithmetic, in every design that we counted.
 - The cost for each synapse and stage. Taking the older slices through several stages at once would gain about an eighth at 7 spikes a stage. The targets' traces and the sources' spikes would have to outlive their stage.
 - Pooled rows reach targets all over a process. On Zen 4 that doubles their cost once those leave the caches. Passes by ranges of targets may help with 8 to 16 machines. With 64, neighbouring sources already reach only about 5 MB.
+
+The full tests found one loss in this work. The trace before a tie was no longer stored, but sought gap by gap, so 400,000 spikes in one step took minutes. It is now found by bisection.

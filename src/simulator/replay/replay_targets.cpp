@@ -41,7 +41,11 @@ void ReplayTargets::begin(Interval steps, Step last_of_stage) {
 }
 
 double ReplayTargets::trace_at(std::uint32_t position, const Gap* gap, double now, Counting counting) const {
-  while (gap->trace != 0 && gap->start >= now) --gap;
+  const auto is_too_late = [&] { return gap->trace != 0 && gap->start >= now; };
+  if (is_too_late()) --gap;
+  // A volley may have any number of spikes in that step.
+  if (is_too_late())
+    gap = std::ranges::lower_bound(gaps_of(position).data() + 1, gap, now, {}, &Gap::start) - 1;
   return HWY_NAMESPACE::decayed(counting == Counting::all ? gap->trace : std::min(gap->trace, 1.0),
                                 std::max(0.0, now - gap->start) * exponents()[position]);
 }
