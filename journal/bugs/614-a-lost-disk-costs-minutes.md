@@ -4,8 +4,8 @@
 
 **Cause.** The run simulated nothing until the lost weights had reached their new owners, and all that the lost disk had held had its copies again. That is two to three times a machine's weights through one link.
 
-**Fix.** The run [simulates while the recovery restores its copies](../simulating-before-the-copies.md), and saves nothing until then. It waits for one machine's weights at most. That was measured on limited links, and not at the target's load.
-What is left has the numbers [2900](2900-a-scripts-run-waits-for-its-copies.md) and [2901](2901-the-run-underrates-its-links.md).
+**Fix.** The run [simulates while the recovery restores its copies](../simulating-before-the-copies.md), and saves nothing until then. It waits for one machine's weights at most. At the target's load, an eviction still takes a little over 120 s.
+What is left has the numbers [2865](2865-an-eviction-costs-over-two-minutes.md), [2900](2900-a-scripts-run-waits-for-its-copies.md) and [2901](2901-the-run-underrates-its-links.md).
 
 **Other disks were tried for the copies** before that. Promise 6 needs two machines, but the second need not be the new one. With [that patch](../../bench/lost_designs/copies-past-the-new-disk.patch), a disk that is as far away takes them if it has the room.
 Eight machines with 126 MB of weights each, links of 3 MB/s, disks of 3.8 times the weights and `16checkpoints` then lost 70 s, where they had lost 90. Both ran once, side by side, with equal digests. It was not adopted, since the default gained nothing by it:

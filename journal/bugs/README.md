@@ -20,7 +20,7 @@ Older files say *host* both for a machine and for an application of the library.
 | [Reading results](#reading-results) | 1 | 57 |
 | [Replaced machines and backups](#replaced-machines-and-backups) | 1 | 148 |
 | [Slurm and MPI](#slurm-and-mpi) | 2 | 75 |
-| [Starting and failing machines](#starting-and-failing-machines) | 7 | 129 |
+| [Starting and failing machines](#starting-and-failing-machines) | 8 | 129 |
 | [The Python package](#the-python-package) | 0 | 22 |
 | [The command line](#the-command-line) | 1 | 10 |
 | [The library](#the-library) | 0 | 47 |
@@ -1194,6 +1194,7 @@ Older files say *host* both for a machine and for an application of the library.
 
 - [147](147-starved-rank.md) **Open:** a rank that gets no core names others late, or is named itself
 - [2700](2700-the-start-has-one-leader.md) **Open:** at a start, the first machine's link carries the calls of all
+- [2865](2865-an-eviction-costs-over-two-minutes.md) **Open:** at the target's load, an eviction still costs over two minutes
 - [2870](2870-outdated-shares-stay-too-long.md) **Open:** outdated shares stay too long
 - [2900](2900-a-scripts-run-waits-for-its-copies.md) **Open:** a script's run waits for a recovery's copies
 - [2901](2901-the-run-underrates-its-links.md) **Open:** the run underrates its links

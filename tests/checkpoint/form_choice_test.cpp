@@ -592,6 +592,26 @@ TEST_F(Forms, LeaveASpareNoLongerAReplayThanTheRecoveryAllows) {
   choice.reset();
 }
 
+TEST_F(Forms, LeaveASpareTheTimeToFetchItsWeightsToo) {
+  host.is_sliced = host.has_shortcuts = true;
+  host.bytes = 8'700'000'000;
+  policy.may_evict = policy.has_spares = true;
+  policy.longest_wait_for_copies = 2s;
+  const checkpoint::Context many{communicator, disk, "unused", context.placement, 1, 0, make_machines(8, 8)};
+  choice.emplace(many, policy, host, checkpoint::StartingPoint());
+  while (step < 5000) {
+    after(9s);
+    choice->on_saved(3s);
+    choice->on_link_stored(1s * std::popcount(choice->chosen_slices()));
+  }
+  const double replay_s = choice->expected_replay() / 1.0s;
+  choice.reset();
+  // The replay's work grows with each slice that has come, at one a second.
+  const double beside_fetch_s = replay_s + slice_count * slice_count / (4 * replay_s);
+  const double others_s = (checkpoint::time_to_notice + longest_period(policy)) / 1.0s;
+  SKIP_AS_OPEN_BUG(2865, beside_fetch_s + others_s, testing::Gt(policy.longest_recovery / 1.0s));
+}
+
 // Real machines have timed 3 s for a slice, on links that carry one in 0.8 s.
 TEST_F(Forms, PlanAReplacedDisksReplayWithinTheLimitThoughTheirOwnCopiesAreSlow) {
   host.is_sliced = true;
