@@ -61,7 +61,7 @@ So going ahead gains about 30 s of the 55, and the shorter way of the copies the
 One run of eight machines had the target's ratios and default saving: a link carried S in 60 s, and a disk had 4 S. An eviction after about four minutes cost **73 s**, and the recovery ended after 149 s.
 It sent only 469 MB, so its chain was probably not yet full, and an older run would take longer. It had no undisturbed twin. Soon after the recovery, one interval took 23 s, which is not in those figures and was not traced.
 
-**None of this ran on real machines,** and the gain for a long record or for kept steps was not timed.
+[Real machines](halving-the-full-size-run.md#a-lost-machine) later lost 127 to 154 s. The gain for a long record or for kept steps was not timed.
 
 ## What stands in the way now
 

@@ -24,6 +24,8 @@ For returns and uneven shares, an old period counts as a second. The old times o
 
 Four tests of real processes now stop their slow rank for 98% of the time, and take 21 to 25 s each. With their former, milder loads they still passed, but took 51 to 172 s, in one run on a crowded computer.
 
+On [16 real machines](../halving-the-full-size-run.md#two-slow-machines), two runs moved 80 s after two machines had become slow. A third had not moved after 285 s, and went at half its pace.
+
 **Cause.** It is the design. A difference must have lasted for so long that a move would have repaid itself, and a stretch of under 80 s counts for little.
 0.11.0 also had a quick rule, which moved for a clear difference whatever that cost. It went with the mend of [2639](2639-passing-load-moves-neurons.md).
 A return that is soon undone has not earned its cost, so the next one waits longer.
