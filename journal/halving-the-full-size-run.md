@@ -115,4 +115,4 @@ That is [bug 2865](bugs/2865-an-eviction-costs-over-two-minutes.md). In the thir
 2. **Slowness that passes.** The last machine sends two to four times as late as the median one, and which one that is changes within a minute. No share follows that, and one stolen core still holds its machine up twice in an interval.
 3. **The judge is slow after its first move** (bug 2960). A move late in a run also still sends its weights through the slow machine's link.
 4. **Saving and recovery pull against each other.** Slices that are stored often enough for 120 s cost over 5%. Only a faster replay, or one that does not wait for its fetch, gives room to both.
-5. **The disks' room limits the shares:** to 1.10 here, and to 1.03 with `--evict-after`. So the fast machines could not take all that they were able to.
+5. **The disks' room limits the shares.** None was above 1.13, or 1.03 with `--evict-after`, where 0.10.0 went to 1.33. On made-up machines, such limits cost 4 to 16%.
