@@ -11,7 +11,7 @@ Older files say *host* both for a machine and for an application of the library.
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
 | [Checkpoints and folders](#checkpoints-and-folders) | 1 | 147 |
-| [Disk space](#disk-space) | 5 | 42 |
+| [Disk space](#disk-space) | 6 | 42 |
 | [Earlier releases](#earlier-releases) | 0 | 61 |
 | [Edge files](#edge-files) | 0 | 47 |
 | [Forecasts and memory](#forecasts-and-memory) | 1 | 28 |
@@ -283,6 +283,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [700](700-links-repeat-the-neurons-state.md) **Open:** every link repeats the neurons' state, so slices need more than 2.3 times the weights
 - [1385](1385-the-named-checkpoint-keeps-its-room.md) **Open:** a second recovery needs the room of a fourth checkpoint
 - [2845](2845-a-volley-before-each-save.md) **Open:** a volley just before each save outgrows the plan
+- [2866](2866-a-spares-recovery-fills-a-disk.md) **Open:** a spare's recovery fills a disk
 - [2972](2972-a-denser-region-outgrows-the-plan.md) **Open:** an input that is only denser in one region outgrows the plan
 - [9](9-interrupted-save-keeps-its-room.md) an interrupted save needed room for a fourth checkpoint
 - [266](266-recovery-needs-room-for-one-more.md) a recovery needed room for one checkpoint more than stated
