@@ -107,7 +107,7 @@ All three gave the same digests of record and weights. No undisturbed run was ma
 | 16 | 481 s | 130 | 99 | 24.3 |
 | 15 and a spare | 480 s | 154 | 138 | 18.4 |
 
-That is [bug 2865](bugs/2865-an-eviction-costs-over-two-minutes.md). In the third run, the copies also filled one survivor's disk, so that it was evicted too (bug 2866). That second recovery took seven minutes.
+That is [bug 2865](bugs/2865-an-eviction-costs-over-two-minutes.md). In the third run, the copies also filled one survivor's disk, so that it was evicted too ([bug 2866](bugs/2866-a-spares-recovery-fills-a-disk.md)). That second recovery took seven minutes.
 
 ## What stands in the way
 
