@@ -10,7 +10,7 @@ Older files say *host* both for a machine and for an application of the library.
 | Part | Open | Mended |
 | --- | ---: | ---: |
 | [Branches](#branches) | 0 | 98 |
-| [Checkpoints and folders](#checkpoints-and-folders) | 1 | 147 |
+| [Checkpoints and folders](#checkpoints-and-folders) | 1 | 148 |
 | [Disk space](#disk-space) | 6 | 42 |
 | [Earlier releases](#earlier-releases) | 0 | 61 |
 | [Edge files](#edge-files) | 0 | 47 |
@@ -276,6 +276,7 @@ Older files say *host* both for a machine and for an application of the library.
 - [2765](2765-gather-gives-up-at-one-unreadable-file.md) `gather` gave up at one file or folder that it could not read
 - [2766](2766-gather-takes-its-own-error-for-an-unread-file.md) `gather` took an error of its own folder for an unread file
 - [2767](2767-a-draft-stays-in-a-kept-step.md) a kill left a draft in a kept step for good
+- [2867](2867-an-interrupted-keeping-leaves-a-name-unsynced.md) an interrupted keeping left the name of a folder of slices unsynced
 
 ## Disk space
 

@@ -17,7 +17,8 @@ def test_a_script_simulates_while_its_recovery_checks_the_slices(tmp_path):
         (run,) = machines.runs(0)
         ranks = set(run.status().pids)
         machines.lose(2)
-        (tmp_path / "gate").symlink_to("slices/")
+        # The held save must go on, since ranks that all wait for their disks miss no machine.
+        (tmp_path / "gate").symlink_to("slices/step000000[12]")
         (tmp_path / "gate").replace(tmp_path / "sync")
         wait_until(lambda: ranks.isdisjoint(machines.processes(0)))
         reached.unlink()

@@ -284,7 +284,7 @@ class KeptMending {
                step > saved ? "" : "is incomplete on these disks, so no branch can begin there");
       return false;
     }
-    list_on_this_disk(step);
+    list_on_this_disk(step, version);
     const bool has_copies = kept.add_copies(version, room_, previous_);
     previous_ = kept_folder(context_.folder, step);
     const std::string refusal =
@@ -351,10 +351,18 @@ class KeptMending {
   }
 
   /// So that `status` tells of the step on a disk that gets none of its files.
-  void list_on_this_disk(Step step) try {
+  /// An interrupted keeping may also have left folders of its states whose names are not yet durable.
+  void list_on_this_disk(Step step, const Version& version) try {
     if (!context_.leads()) return;
-    if (context_.sites.count() > 1) disk_.make_folder(checkpoints_in(kept_folder(context_.folder, step)));
-    sync_kept_names(disk_, context_.folder, step, checkpoints_in({}));
+    const Path folder = kept_folder(context_.folder, step);
+    if (context_.sites.count() > 1) disk_.make_folder(checkpoints_in(folder));
+    std::set<Path> places = {checkpoints_in({})};
+    for (const SurveyedState& state : version) {
+      for (const Path& place : states_and_copies_in({}, state.link.kind())) {
+        if (disk_.is_folder(folder / place)) places.insert(place);
+      }
+    }
+    for (const Path& place : places) sync_kept_names(disk_, context_.folder, step, place);
   } catch (const BrokenFile&) {  // The disk has noted it.
   }
 
